@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/base/config"
@@ -29,6 +31,7 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
 		OnDialledLost: func(flow sip.Flow) { in.loop.Post(func() { in.trunks.ConnectionLost(flow) }) },
 		IsCarrier:     func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },
+		Listens:       in.carrierListens,
 		// It goes by the address and not by this node's mode: a holder that sent without marks would leave stale ones behind.
 		Backups: func(ctx context.Context, address cluster.Address) transport.Backup {
 			if address.Fixed {
@@ -41,4 +44,17 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 		*closers = append(*closers, in.transport.Close)
 	}
 	return err
+}
+
+// carrierListens reports whether a trunk's host answers its probes over connections that we open.
+func (in *incarnation) carrierListens(ip netip.Addr) bool {
+	answers := func(host cluster.TrunkHost) bool { return host.Remote.Addr() == ip && host.Health == cluster.HostUp }
+	for name, trunk := range in.node.view.Load().Trunks {
+		if slices.ContainsFunc(trunk.Hosts, answers) {
+			if spec, _ := in.directory().Trunk(name); sip.ParseTransport(spec.Transport) != sip.UDP {
+				return true
+			}
+		}
+	}
+	return false
 }

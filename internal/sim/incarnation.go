@@ -233,7 +233,7 @@ func (in *incarnation) Hold(address cluster.Address) {
 	}
 	in.loop.Post(func() { in.registrar.Hold(address) })
 	in.toLamps(func(s *lamps.Service) { s.Hold(address) })
-	in.renewer.later(0, func() { in.repeatUnanswered(address.IP) })
+	in.adopt(address.IP)
 }
 
 // Confirm implements holder.Service.

@@ -11,32 +11,23 @@ import (
 	"stayline/internal/sip"
 )
 
-const (
-	// moveEvery paces addresses that go home: each has its connections to move.
-	moveEvery = 2 * time.Second
-	// unpackTime is how long an address waits for its heir to have the connections. What is missing then is reset.
-	unpackTime = time.Second
-	// shipTrips lets TCP open its window for a large shipment.
-	shipTrips = 10
-	// shipmentSize is where a shipment is cut, so that with its last parcel it still fits one message.
-	shipmentSize = 32 << 10
-)
+// moveEvery paces addresses that go home: each has its connections to move.
+const moveEvery = 2 * time.Second
 
 // Connections moves an address's TCP and TLS connections between servers. The transport implements it.
 type Connections interface {
 	Movable(flow sip.Flow) bool
-	Pack(ip netip.Addr, done func(parcels [][]byte))
-	Unpack(parcels [][]byte, done func())
+	// Leave calls done, on any goroutine, once any heir would find the last marks of the address's connections.
+	Leave(ip netip.Addr, done func())
 }
 
-// Mover is the planned passing of an address with its connections. They go ahead of it, so that no segment
-// reaches the heir before its socket, and the audio waits for none of this. Addresses that work move one at a time.
+// Mover is the planned passing of an address with its connections. Their last marks go ahead of it, so that the audio
+// waits for none of this. Addresses that work move one at a time.
 type Mover struct {
 	*part.Env
 	addresses   *Addresses
 	connections Connections
 
-	tickets    uint64
 	departures map[netip.Addr]*departure
 	sentHomeAt time.Time
 	// invites are those that are unanswered on flows that a move would cut: those of a fixed address, and connections
@@ -45,10 +36,8 @@ type Mover struct {
 }
 
 type departure struct {
-	ip          netip.Addr
-	heir        ident.Incarnation
-	ticket      uint64
-	unconfirmed int
+	ip   netip.Addr
+	heir ident.Incarnation
 }
 
 // NewMover returns the Mover of the given addresses. Where there are no sockets, connections is nil.
@@ -102,45 +91,14 @@ func (m *Mover) handAddress(address cluster.Address, heir ident.Incarnation) {
 		return
 	}
 	m.addresses.beginHandover(address.IP)
-	m.tickets++
-	d := &departure{ip: address.IP, heir: heir, ticket: m.tickets}
+	d := &departure{ip: address.IP, heir: heir}
 	m.departures[d.ip] = d
-	m.connections.Pack(d.ip, func(parcels [][]byte) {
-		m.Loop.Post(func() { m.ship(d, parcels) })
-	})
+	m.connections.Leave(d.ip, func() { m.Loop.Post(func() { m.depart(d) }) })
 }
 
-func (m *Mover) ship(d *departure, parcels [][]byte) {
-	start, size := 0, 0
-	for i, parcel := range parcels {
-		if size += len(parcel); size >= shipmentSize || i == len(parcels)-1 {
-			m.SendPeer(d.heir, peer.Message{Shipment: &peer.Shipment{Ticket: d.ticket, Parcels: parcels[start : i+1]}})
-			d.unconfirmed++
-			start, size = i+1, 0
-		}
-	}
-	if d.unconfirmed == 0 {
-		m.depart(d)
-	} else {
-		m.Loop.After(m.Allow(unpackTime, shipTrips), func() { m.depart(d) })
-	}
-}
-
-// Shipped takes a shipment, or the receipt for one.
+// Shipped gives a server of the base level the receipt for which it waits. Its connections go on from their marks.
 func (m *Mover) Shipped(from ident.Incarnation, shipment peer.Shipment) {
-	if len(shipment.Parcels) > 0 {
-		m.connections.Unpack(shipment.Parcels, func() {
-			m.Loop.Post(func() { m.SendPeer(from, peer.Message{Shipment: &peer.Shipment{Ticket: shipment.Ticket}}) })
-		})
-		return
-	}
-	for _, d := range m.departures {
-		if d.ticket == shipment.Ticket {
-			if d.unconfirmed--; d.unconfirmed == 0 {
-				m.depart(d)
-			}
-		}
-	}
+	m.SendPeer(from, peer.Message{Shipment: &peer.Shipment{Ticket: shipment.Ticket}})
 }
 
 // depart gives the address away whatever has become of its heir, since its connections are gone from here.
@@ -156,7 +114,7 @@ func (m *Mover) depart(d *departure) {
 	}
 }
 
-// awaitsHeir reports whether an order is for a connection that has been packed.
+// awaitsHeir reports whether an order is for a connection that has been left.
 func (m *Mover) awaitsHeir(order peer.ToHolder) bool {
 	return m.departures[order.IP] != nil && order.Send != nil && order.Send.Flow.Transport != sip.UDP
 }

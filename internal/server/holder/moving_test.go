@@ -21,25 +21,23 @@ import (
 // mover is a server that holds one address, and all of its ports that a move uses.
 type mover struct {
 	*Mover
-	orders    *Orders
-	loop      *looptest.Loop
-	ip        netip.Addr
-	parcels   [][]byte
-	shipments []peer.Shipment
-	sent      []sip.Transport
-	givenTo   ident.Incarnation
+	orders  *Orders
+	loop    *looptest.Loop
+	ip      netip.Addr
+	left    func()
+	sent    []sip.Transport
+	givenTo ident.Incarnation
 }
 
 const leaver, firstHeir, secondHeir ident.Incarnation = 1, 2, 3
 
-func newMover(parcels int) *mover {
-	m := &mover{loop: looptest.New(), ip: netip.MustParseAddr("192.0.2.1"), parcels: slices.Repeat([][]byte{make([]byte, 1000)}, parcels)}
+func newMover() *mover {
+	m := &mover{loop: looptest.New(), ip: netip.MustParseAddr("192.0.2.1")}
 	view := &cluster.View{
 		Servers:   map[ident.Incarnation]cluster.Server{leaver: {Incarnation: leaver, Draining: true}, firstHeir: {Incarnation: firstHeir}, secondHeir: {Incarnation: secondHeir}},
 		Addresses: map[netip.Addr]cluster.Address{m.ip: {IP: m.ip, Holder: leaver, Epoch: 1}},
 	}
 	env := parttest.Env(m.loop, view, leaver, m)
-	env.SendPeer = func(_ ident.Incarnation, message peer.Message) { m.shipments = append(m.shipments, *message.Shipment) }
 	m.Mover = NewMover(NewAddresses(AddressesConfig{Env: env, Service: m, AbsentUntil: env.Now}), m)
 	m.orders = NewOrders(OrdersConfig{
 		Env: env, Addresses: m.addresses, Mover: m.Mover, SendSIP: func(packet sip.Packet) { m.sent = append(m.sent, packet.Flow.Transport) },
@@ -50,13 +48,12 @@ func newMover(parcels int) *mover {
 	return m
 }
 
-func (m *mover) Expect(netip.Addr)                      {}
-func (m *mover) Hold(cluster.Address)                   {}
-func (m *mover) Confirm(cluster.Address)                {}
-func (m *mover) Release(netip.Addr, ident.Incarnation)  {}
-func (m *mover) Movable(sip.Flow) bool                  { return true }
-func (m *mover) Pack(_ netip.Addr, done func([][]byte)) { done(m.parcels) }
-func (m *mover) Unpack(_ [][]byte, done func())         { done() }
+func (m *mover) Expect(netip.Addr)                     {}
+func (m *mover) Hold(cluster.Address)                  {}
+func (m *mover) Confirm(cluster.Address)               {}
+func (m *mover) Release(netip.Addr, ident.Incarnation) {}
+func (m *mover) Movable(sip.Flow) bool                 { return true }
+func (m *mover) Leave(_ netip.Addr, done func())       { m.left = done }
 
 func (m *mover) Submit(txn store.Txn, _ func(store.Result)) {
 	if len(txn.Then) > 0 && txn.Then[0].Key == m.View.Addresses[m.ip].Key() {
@@ -66,43 +63,35 @@ func (m *mover) Submit(txn store.Txn, _ func(store.Result)) {
 }
 
 func TestAnAddressFollowsItsConnections(t *testing.T) {
-	m := newMover(100)
+	m := newMover()
 	for _, transport := range []sip.Transport{sip.UDP, sip.TLS} {
 		m.orders.Reply(sip.Packet{Flow: sip.Flow{Transport: transport, Local: netip.AddrPortFrom(m.ip, 5060)}})
 	}
 	if !slices.Equal(m.sent, []sip.Transport{sip.UDP}) || len(m.orders.parked) != 1 {
 		t.Errorf("meanwhile it sent over %v, and kept %d messages", m.sent, len(m.orders.parked))
 	}
-	shipped := 0
-	for _, shipment := range m.shipments {
-		if shipped += len(shipment.Parcels); m.givenTo != 0 {
-			t.Fatalf("it was given before the receipt for %d parcels", shipped)
-		}
-		m.Shipped(firstHeir, peer.Shipment{Ticket: shipment.Ticket})
+	if m.givenTo != 0 {
+		t.Fatal("it was given before the last marks were confirmed")
 	}
-	if len(m.shipments) < 2 || shipped != len(m.parcels) || m.givenTo != firstHeir {
-		t.Errorf("%d parcels in %d shipments, and it went to %d", shipped, len(m.shipments), m.givenTo)
-	}
-}
-
-func TestAnAddressWithoutConnectionsGoesAtOnce(t *testing.T) {
-	if m := newMover(0); m.givenTo != firstHeir || len(m.shipments) > 0 {
-		t.Errorf("it went to %d after %d shipments", m.givenTo, len(m.shipments))
+	m.left()
+	if m.loop.Advance(time.Millisecond); m.givenTo != firstHeir {
+		t.Errorf("it went to %d", m.givenTo)
 	}
 }
 
 func TestAPackedAddressGoesElsewhereIfItsHeirDies(t *testing.T) {
-	m := newMover(1)
+	m := newMover()
 	m.View.Servers[firstHeir] = cluster.Server{Incarnation: firstHeir, Fenced: true}
 	m.SetView(m.View)
-	if m.loop.Advance(unpackTime); m.givenTo != secondHeir {
+	m.left()
+	if m.loop.Advance(time.Millisecond); m.givenTo != secondHeir {
 		t.Errorf("it went to %d", m.givenTo)
 	}
 }
 
 func TestOnlyAServerThatReachesItsPhonesWaitsForThoseThatRing(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
-		m := newMover(1)
+		m := newMover()
 		if cutOff {
 			m.View.Servers[leaver] = cluster.Server{Incarnation: leaver, Draining: true, Standing: cluster.Unanswered}
 		}
@@ -119,7 +108,7 @@ type fullRelay struct{ media.Relay }
 func (fullRelay) Install(media.Spec) error { return media.ErrFull }
 
 func TestAnAnchorThatFindsNoSocketIsAskedForAgain(t *testing.T) {
-	m := newMover(1)
+	m := newMover()
 	var refused, noted bool
 	m.orders.Relay, m.orders.OnFull = fullRelay{}, func(netip.Addr, error) { noted = true }
 	m.orders.Tell = func(ident.Incarnation, peer.ToOwner) { refused = true }
@@ -129,7 +118,7 @@ func TestAnAnchorThatFindsNoSocketIsAskedForAgain(t *testing.T) {
 }
 
 func TestAddressStaysForTheLastEndThatWaitsForItsCarriersTurn(t *testing.T) {
-	m := newMover(1)
+	m := newMover()
 	for _, wait := range []time.Duration{time.Minute, time.Second} {
 		m.orders.Submit(peer.ToHolder{Owner: firstHeir, IP: m.ip, Stay: wait})
 	}

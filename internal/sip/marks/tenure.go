@@ -67,6 +67,9 @@ func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
 // Adopted is called once, when every connection that goes on from an earlier holder has been Put.
 func (t *Tenure) Adopted() { close(t.adopted) }
 
+// Allowance is what the distance to the backups adds to a time limit.
+func (t *Tenure) Allowance() time.Duration { return allowance(t.service.farthest()) }
+
 // Put replaces a connection's mark. What the mark describes may be sent once the channel is closed, which may
 // never happen if the address is lost meanwhile.
 func (t *Tenure) Put(mark Mark) <-chan struct{} {

@@ -25,6 +25,7 @@ import (
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/siptest"
 )
@@ -49,14 +50,14 @@ type memoryBackup struct {
 	marks map[uint64]marks.Mark
 	fates map[uint16]fate
 	// latest has each phone's last mark, whatever became of it, and confirm confirms it.
-	latest  map[uint16]parcel
+	latest  map[uint16]connection.Mark
 	confirm map[uint16]chan struct{}
 }
 
 func (b *memoryBackup) Put(mark marks.Mark) <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	p, _ := codec.Decode[parcel](mark.Data)
+	p, _ := codec.Decode[connection.Mark](mark.Data)
 	port, confirmed := p.Flow.Remote.Port(), make(chan struct{})
 	if b.latest[port], b.confirm[port] = p, confirmed; b.fates[port] != lostMark {
 		mark.Age = -time.Since(testsBegan) // Inherit adds the time until then.
@@ -86,6 +87,21 @@ func (b *memoryBackup) Inherit(_ context.Context, each func(marks.Mark)) error {
 }
 
 func (*memoryBackup) Adopted() {}
+
+func (*memoryBackup) Allowance() time.Duration { return 0 }
+
+func newMemoryBackup(inherited []marks.Mark) *memoryBackup {
+	return &memoryBackup{
+		inherited: inherited, mayFetch: make(chan struct{}),
+		marks: map[uint64]marks.Mark{}, fates: map[uint16]fate{}, latest: map[uint16]connection.Mark{}, confirm: map[uint16]chan struct{}{},
+	}
+}
+
+func (b *memoryBackup) left() []marks.Mark {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.SortedFunc(maps.Values(b.marks), func(a, b marks.Mark) int { return cmp.Compare(b.Rank, a.Rank) })
+}
 
 func (b *memoryBackup) locked(f func()) {
 	b.mu.Lock()
@@ -127,10 +143,7 @@ func withPhone(t *testing.T, test func(r *crashRig, p *crashPhone)) {
 
 // succeed starts the next holder, which fetches its marks once mayFetch is closed.
 func (r *crashRig) succeed(inherited []marks.Mark) {
-	backup := &memoryBackup{
-		inherited: inherited, mayFetch: make(chan struct{}),
-		marks: map[uint64]marks.Mark{}, fates: map[uint16]fate{}, latest: map[uint16]parcel{}, confirm: map[uint16]chan struct{}{},
-	}
+	backup := newMemoryBackup(inherited)
 	cfg, epoch := r.cfg, r.epoch+1
 	cfg.Backups = func(context.Context, cluster.Address) Backup { return backup }
 	r.rig, r.backup, r.requests = idleRig(r.t, cfg), backup, map[uint16][]input{}
@@ -145,9 +158,7 @@ func (r *crashRig) succeed(inherited []marks.Mark) {
 // crash ends the holder without a packet, and returns the marks that its backup has.
 func (r *crashRig) crash() (left []marks.Mark) {
 	r.path.setDown(true)
-	r.backup.locked(func() {
-		left = slices.SortedFunc(maps.Values(r.backup.marks), func(a, b marks.Mark) int { return cmp.Compare(b.Rank, a.Rank) })
-	})
+	left = r.backup.left()
 	r.Close()
 	return left
 }
@@ -254,7 +265,7 @@ func (p *crashPhone) want(text string) {
 
 func (p *crashPhone) setFate(f fate) { p.r.backup.locked(func() { p.r.backup.fates[p.port] = f }) }
 
-func (p *crashPhone) awaitMark(what string, has func(parcel) bool) {
+func (p *crashPhone) awaitMark(what string, has func(connection.Mark) bool) {
 	p.t.Helper()
 	eventually(p.t, p.name+" has a mark with "+what, func() (holds bool) {
 		p.r.backup.locked(func() { holds = has(p.r.backup.latest[p.port]) })
@@ -262,10 +273,10 @@ func (p *crashPhone) awaitMark(what string, has func(parcel) bool) {
 	})
 }
 
-func writing3Segments(p parcel) bool { return len(p.TCP.Unacknowledged) > 3000 }
+func writing3Segments(p connection.Mark) bool { return len(p.TCP.Unacknowledged) > 3000 }
 
 // hasRequest allows for a mark that was made before the reader had got to the request.
-func hasRequest(p parcel) bool {
+func hasRequest(p connection.Mark) bool {
 	return len(p.Unhandled) > 0 || len(p.Unread) > 0 || p.TLS != nil && len(p.TLS.Partial) > 0
 }
 
@@ -319,7 +330,7 @@ var steps = map[string]func(p *crashPhone) (afterwards func()){
 		for range 3 {
 			p.r.Send(p.notice("old"))
 		}
-		p.awaitMark("the writes", func(p parcel) bool { return len(p.TCP.Unacknowledged) > 10000 })
+		p.awaitMark("the writes", func(p connection.Mark) bool { return len(p.TCP.Unacknowledged) > 10000 })
 		return func() { p.want("old"); p.want("old"); p.want("old") }
 	},
 	"a keep-alive's answer is lost": func(p *crashPhone) func() {
@@ -357,7 +368,7 @@ var steps = map[string]func(p *crashPhone) (afterwards func()){
 		p.awaitMark("the request", hasRequest)
 		p.setFate(lostMark)
 		p.answer(p.awaitRequest())
-		p.awaitMark("the answer", func(p parcel) bool { return !hasRequest(p) })
+		p.awaitMark("the answer", func(p connection.Mark) bool { return !hasRequest(p) })
 		return func() { p.wantAnswered(request) }
 	},
 	"an answer's mark is not confirmed": func(p *crashPhone) func() {
@@ -365,7 +376,7 @@ var steps = map[string]func(p *crashPhone) (afterwards func()){
 		p.awaitMark("the request", hasRequest)
 		p.setFate(unconfirmedMark)
 		p.answer(p.awaitRequest())
-		p.awaitMark("the answer", func(p parcel) bool { return !hasRequest(p) })
+		p.awaitMark("the answer", func(p connection.Mark) bool { return !hasRequest(p) })
 		return func() { p.want("200 OK") }
 	},
 }
@@ -515,7 +526,7 @@ func counted(t *testing.T, counter prometheus.Counter) float64 {
 	return metric.GetCounter().GetValue()
 }
 
-func (p *crashPhone) wantResetFor(reason obstacle) {
+func (p *crashPhone) wantResetFor(reason connection.Obstacle) {
 	p.t.Helper()
 	p.wantReset()
 	if count := counted(p.t, notAdopted.WithLabelValues(string(reason))); count != 1 {
@@ -557,17 +568,12 @@ func TestPhonesInACallRankFirstAlsoAfterAMove(t *testing.T) {
 	r.Send(sip.Packet{Flow: done.flow, Call: "call", Data: []byte("SIP/2.0 200 OK\r\nCSeq: 2 BYE\r\n\r\n")})
 	done.want("BYE")
 
-	packed, unpacked := make(chan [][]byte), make(chan bool)
-	r.Pack(nearEnd, func(parcels [][]byte) { packed <- parcels })
-	parcels := await(t, packed)
-	r.takeOver(r.crash(), func() {
-		r.Unpack(parcels, func() { unpacked <- true })
-		await(t, unpacked)
-	})
+	r.leave()
+	r.takeOver(r.crash(), func() {})
 	await(t, r.site(nearEnd).arrivals.settled)
 	var order []uint16
 	for _, mark := range r.crash() {
-		p, err := codec.Decode[parcel](mark.Data)
+		p, err := codec.Decode[connection.Mark](mark.Data)
 		nettest.Must(t, err)
 		order = append(order, p.Flow.Remote.Port())
 	}
@@ -600,7 +606,7 @@ func TestMarksOutliveAnHeirThatGotNoneOfItsOwnConfirmed(t *testing.T) {
 	r.takeOver(left, func() { p.setFate(lostMark) })
 	await(t, r.site(nearEnd).arrivals.settled)
 	r.Send(p.notice("never sent"))
-	p.awaitMark("the sealed message", func(mark parcel) bool { return len(mark.TCP.Unacknowledged) > 0 })
+	p.awaitMark("the sealed message", func(mark connection.Mark) bool { return len(mark.TCP.Unacknowledged) > 0 })
 	r.crash()
 	r.takeOver(left, func() {})
 	r.Send(p.notice("new"))
@@ -629,7 +635,7 @@ func TestAWriteAcknowledgesNothingThatNoMarkHas(t *testing.T) {
 	}
 	crossed, spared := r.newPhone("crossed", &tls.Config{}), r.newPhone("spared", nil)
 	spared.crossAWrite(spared.notice("old"))
-	spared.awaitMark("the request", func(p parcel) bool { return len(p.Unhandled) > 0 })
+	spared.awaitMark("the request", func(p connection.Mark) bool { return len(p.Unhandled) > 0 })
 	r.backup.locked(func() { close(r.backup.confirm[spared.port]) })
 	spared.want("old")
 	request := crossed.crossAWrite(crossed.notice("old"))
@@ -662,7 +668,7 @@ func TestAPhoneThatIsFarBehindOutlivesACrash(t *testing.T) {
 		return !s.toPhone || arrived > 3000
 	})
 	send()
-	p.awaitMark("many writes", func(p parcel) bool { return p.Obstacle != "" || len(p.TCP.Unacknowledged) > 20000 })
+	p.awaitMark("many writes", func(p connection.Mark) bool { return p.Obstacle != "" || len(p.TCP.Unacknowledged) > 20000 })
 	time.Sleep(lull)
 	left := r.crash()
 	r.path.lose(p.port, nil)

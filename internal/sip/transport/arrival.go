@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster/gate"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"
 )
@@ -24,98 +25,99 @@ const (
 
 // arrival is a connection of the address's last holder, on its way to being served here.
 type arrival struct {
-	parcel
-	since time.Time // When the parcel was made.
-	// adopted says that the parcel is a mark, and not the last word of a holder that was alive.
-	adopted bool
-	conn    *net.TCPConn // Nil until it is restored.
+	connection.Mark
+	since time.Time // When the mark was made.
 }
 
-// restore makes the socket. Its resets are held back from the start, since an heir may die in turn.
-func (a *arrival) restore(t *Transport) (err error) {
-	if old, lingers := t.lingering.LoadAndDelete(portsOf(a.TCP)); lingers { // The address has come straight back.
-		old.(*wire).abort(true)
+// The obstacles that only an heir meets.
+const (
+	noBackup    connection.Obstacle = "no_backup"
+	oldCipher   connection.Obstacle = "cipher" // Of a server that runs another release.
+	noSocket    connection.Obstacle = "socket"
+	overLimit   connection.Obstacle = "limit"
+	missedBytes connection.Obstacle = "gap"
+)
+
+// adopt is the first step, at once. The peer may be backing off from an outage, unless a live holder has just left it.
+func (a *arrival) adopt(c *stream) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, now := c.site, clock.BootNow()
+	if c.state.Adopt(now, a.Mark, time.Since(a.since)); !s.wasHanded(a) {
+		c.state.Suspect(s.t.unservedSince(now, c.state.Heard()))
 	}
+}
+
+func (s *site) wasHanded(a *arrival) bool { return s.planned && a.Epoch+1 == s.epoch }
+
+// restore makes the socket. Its resets are held back from the start, since an heir may die in turn.
+func (a *arrival) restore(t *Transport) (*net.TCPConn, error) {
 	dialer := t.dialer()
-	if a.Kept && t.cfg.Backups != nil {
+	if a.Kept {
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {
 			_ = rawconn.Control(raw, func(fd int) error { return setPriority(fd, gate.AcknowledgeOnly(a.TCP.Next.Receive)) })
 			return t.control(network, address, raw)
 		}
 	}
 	a.TCP = a.TCP.After(time.Since(a.since))
-	a.conn, err = tcprepair.Restore(t.ctx, dialer, a.TCP)
-	return err
+	return tcprepair.Restore(t.ctx, dialer, a.TCP)
 }
 
-func (a *arrival) discard() {
-	if a.conn == nil {
-		return
-	}
-	if raw, err := a.conn.SyscallConn(); err == nil {
-		_ = rawconn.Control(raw, tcprepair.Silence)
-	}
-	_ = a.conn.Close()
-}
-
-// resume has a stream go on from the parcel, or says why it cannot.
-func (a *arrival) resume(c *stream) obstacle {
+// resume is the second step, in the arrival's turn. It serves the stream, or says why it cannot.
+func (a *arrival) resume(c *stream) connection.Obstacle {
 	t := c.site.t
-	if a.conn == nil {
-		if err := a.restore(t); err != nil {
-			t.cfg.Log.Debug("cannot restore a connection", "remote", c.flow.Remote, "error", err)
-			return noSocket
-		}
-	}
-	unread, arrivals := a.input(time.Since(a.since))
-	c.dialled, c.reader.unread = a.TCP.Local != a.Flow.Local, unread
-	if !c.attachAt(a.conn, a.TCP.After(tcprepair.ClockLead)) {
+	conn, err := a.restore(t)
+	if err != nil {
+		t.cfg.Log.Debug("cannot restore a connection", "remote", c.flow.Remote, "error", err)
 		return noSocket
 	}
-	now, quiet := clock.BootNow(), a.Quiet+time.Since(a.since)
-	c.wire.heard.Store(int64(now.Add(-quiet)))
-	if c.wire.backOff.inherited = arrivals; a.HoldsBack {
-		c.wire.backOff.unserved = now.Add(-longestHeld)
-	} else if a.adopted {
-		c.wire.backOff.unserved = t.unservedSince(now, now.Add(-quiet))
+	c.dialled, a.TCP = a.TCP.Local != a.Flow.Local, a.TCP.After(tcprepair.ClockLead)
+	if !c.attachAt(conn, a.TCP) {
+		return noSocket
 	}
 	if !t.quota.admit(c) {
 		return overLimit
 	}
-	var conn net.Conn = c.wire
+	var secure *tlsrecord.Conn
 	if c.wire.hush.end(); a.TLS != nil {
-		secure, err := tlsrecord.Resume(c.wire, *a.TLS)
-		if err != nil {
+		if secure, err = tlsrecord.Resume(c.wire, *a.TLS); err != nil {
 			return oldCipher
 		}
-		conn = secure
 	}
-	c.begin(conn)
-	c.watch.probe(a.Replaced) // It cannot know how long the connection had been quiet.
-	c.marker.resume(a.Urge)
-	c.proven.Store(true)
-	if a.Urge&inCall != 0 {
+	if a.Urge.InCall() {
 		t.quota.called(c)
 	}
-	if a.adopted {
-		// The peer may have been backing off since it was last heard, as it does through an outage.
-		time.AfterFunc(min(quiet, longestBackOff), func() { watchForGap(c, 1) })
+	if !a.serve(c, secure) {
+		return noSocket
 	}
-	unsent := a.TCP.Unsent()
-	if c.wire.backOff.unserved != 0 {
+	return ""
+}
+
+// serve reports whether the stream is still wanted.
+func (a *arrival) serve(c *stream, secure *tlsrecord.Conn) (wanted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, unsent := clock.BootNow(), len(a.TCP.Unsent())
+	if c.reader.unread, wanted = c.state.Resume(now, a.TCP, c.dialled); !wanted {
+		return false
+	}
+	c.secure, c.watch.timer = secure, time.AfterFunc(connection.SilenceLimit, c.watch.check)
+	c.watch.probe(false)        // It cannot know how long the connection had been quiet.
+	c.marker.mark(c.state.Mark) // Nothing need wait for it, since the backup has no older one.
+	if unsent > 0 {
+		c.writer.launch()
+	}
+	if c.writer.start(); c.state.Suspected() {
 		c.writer.pong()
-		watchForBackOff(c, uint32(len(unsent)))
+		watchForBackOff(c, uint32(unsent))
 	}
-	if len(unsent) < len(a.TCP.Unacknowledged) {
+	if unsent < len(a.TCP.Unacknowledged) {
 		time.AfterFunc(backlogProbe, func() { c.wire.missesBytes() })
 	}
-	t.group.Go(func() {
-		if _, err := c.wire.send(unsent); err != nil {
-			c.close()
-		}
-		c.run()
-	})
-	return ""
+	// The peer may have been backing off since it was last heard, as it does through an outage.
+	time.AfterFunc(min(now.Sub(c.state.Heard()), longestBackOff), func() { watchForGap(c, 1) })
+	c.site.t.group.Go(c.reader.run)
+	return true
 }
 
 // watchForGap resets a connection whose last holder acknowledged bytes that no mark has, as one can
@@ -123,7 +125,7 @@ func (a *arrival) resume(c *stream) obstacle {
 func watchForGap(c *stream, check int) {
 	time.AfterFunc(gapCheckEvery, func() {
 		switch misses := c.wire.missesBytes(); {
-		case c.watch.running() && c.site.t.excusesPeers():
+		case c.isOpen() && c.site.t.excusesPeers():
 			watchForGap(c, check)
 		case misses && check > 1:
 			c.resetForGap()

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/marks"
 )
 
@@ -31,7 +32,7 @@ type arrivals struct {
 	// awaited has a stream for each flow that was sent something while marks may still come, with whom to dial if
 	// none does. It is nil afterwards.
 	awaited map[*stream]string
-	// seen keeps a connection from going on twice, from its parcel and from its mark.
+	// seen keeps a connection from going on twice, since its mark may come twice.
 	seen    map[identity]bool
 	waiting map[*stream]*arrival
 	// Streams take their turns in these orders, hurried ones first. Either may list some that have had theirs.
@@ -49,13 +50,13 @@ type identity struct {
 type tally struct {
 	adopted, inCall int
 	inCallAfter     time.Duration
-	reset           map[obstacle]int
+	reset           map[connection.Obstacle]int
 	unbacked        bool // Not all marks came.
 }
 
 func newArrivals(s *site, inherits bool) *arrivals {
 	r := &arrivals{site: s, settled: make(chan struct{}), decided: make(chan struct{}), seen: map[identity]bool{}, waiting: map[*stream]*arrival{}}
-	if r.tally.reset = map[obstacle]int{}; inherits {
+	if r.tally.reset = map[connection.Obstacle]int{}; inherits {
 		r.awaited = map[*stream]string{}
 	} else {
 		close(r.decided)
@@ -74,8 +75,8 @@ func (r *arrivals) settle() {
 func (r *arrivals) inherit() {
 	s := r.site
 	err := s.backup.Inherit(s.ctx, func(mark marks.Mark) {
-		if p, err := codec.Decode[parcel](mark.Data); err == nil {
-			r.add(&arrival{parcel: p, since: time.Now().Add(-mark.Age), adopted: true})
+		if p, err := codec.Decode[connection.Mark](mark.Data); err == nil {
+			r.add(&arrival{Mark: p, since: time.Now().Add(-mark.Age)})
 		}
 	})
 	if err != nil && s.ctx.Err() == nil {
@@ -145,9 +146,7 @@ func (r *arrivals) place(a *arrival) (replaced *stream) {
 		}
 	}
 	_, awaited := r.awaited[c]
-	current := a.Epoch+1 == s.epoch || a.adopted && a.Epoch < s.epoch
-	if !current || r.seen[id] || c != nil && !awaited || s.packed || s.ctx.Err() != nil {
-		a.discard()
+	if a.Epoch >= s.epoch || r.seen[id] || c != nil && !awaited || s.leaving || s.ctx.Err() != nil {
 		return nil
 	}
 	if r.seen[id] = true; a.Obstacle != "" {
@@ -162,12 +161,7 @@ func (r *arrivals) place(a *arrival) (replaced *stream) {
 		c.name, r.rest = a.Name, append(r.rest, c)
 		replaced = s.streams.put(c)
 	}
-	c.watch.owe(a.parcel)
-	c.inherited.Store(true)
-	c.stored.Store(a.Stored)
-	if a.Kept {
-		c.kept.Store(true)
-	}
+	a.adopt(c)
 	r.waiting[c] = a
 	r.start()
 	return replaced
@@ -193,7 +187,6 @@ func (r *arrivals) start() {
 func (r *arrivals) run() {
 	for c, a := r.next(); c != nil; c, a = r.next() {
 		if r.site.ctx.Err() != nil {
-			a.discard()
 			continue
 		}
 		obstacle := a.resume(c)
@@ -242,16 +235,18 @@ func (r *arrivals) isSettled() bool {
 }
 
 // count is called with the lock held.
-func (r *arrivals) count(a *arrival, obstacle obstacle) {
+func (r *arrivals) count(a *arrival, obstacle connection.Obstacle) {
 	took := time.Since(r.site.opened)
 	switch {
 	case obstacle != "":
 		notAdopted.WithLabelValues(string(obstacle)).Inc()
 		r.tally.reset[obstacle]++
-	case a.adopted && a.Urge&inCall != 0:
+	case r.site.wasHanded(a):
+		moved.WithLabelValues("unpacked").Inc()
+	case a.Urge.InCall():
 		adoptionTime.WithLabelValues("call").Observe(took.Seconds())
 		r.tally.adopted, r.tally.inCall, r.tally.inCallAfter = r.tally.adopted+1, r.tally.inCall+1, took
-	case a.adopted:
+	default:
 		adoptionTime.WithLabelValues("idle").Observe(took.Seconds())
 		r.tally.adopted++
 	}

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/rawconn"
+	"stayline/internal/sip/connection"
 )
 
 func TestABusyConnectionAcknowledgesNothingThatNoMarkHas(t *testing.T) {
@@ -38,7 +39,7 @@ func TestASegmentThatWaitsForAMarkIsNotTakenForCongestion(t *testing.T) {
 	p.crossAWrite(p.notice("old"))
 	time.Sleep(lull)
 	const reducingWindow = 2 // TCP_CA_CWR
-	if info := r.streamOf(p.flow).watch.info(); info.Ca_state == reducingWindow || info.Notsent_bytes == 0 {
+	if info := r.streamOf(p.flow).wire.info(); info.Ca_state == reducingWindow || info.Notsent_bytes == 0 {
 		t.Errorf("the socket is in state %d, with %d bytes held back", info.Ca_state, info.Notsent_bytes)
 	}
 }
@@ -53,12 +54,8 @@ func TestAPhoneThatIsFarBehindOutlivesADrain(t *testing.T) {
 	for range 300 {
 		r.Send(p.notice("old"))
 	}
-	p.awaitMark("many writes", func(p parcel) bool { return len(p.TCP.Unacknowledged) > 20000 })
-	packed := make(chan [][]byte)
-	r.Pack(nearEnd, func(parcels [][]byte) { packed <- parcels })
-	if parcels := await(t, packed); len(parcels) > 0 {
-		t.Fatal("it was packed, and so is not far behind")
-	}
+	p.awaitMark("many writes", func(p connection.Mark) bool { return len(p.TCP.Unacknowledged) > 20000 })
+	r.leave()
 	left := r.crash()
 	r.path.lose(p.port, nil)
 	r.takeOver(left, func() { r.Send(p.notice("new")) })
@@ -78,7 +75,7 @@ func TestASegmentThatWaitsForAMarkDoesNotUseUpTheKernelsTries(t *testing.T) {
 	p.crossAWrite(p.notice("old"))
 	r.path.lose(p.port, everything) // An ACK would start the count again.
 	time.Sleep(20 * time.Second)
-	if info, _ := r.streamOf(p.flow).watch.state(); info.Probes > 9 {
+	if info := r.streamOf(p.flow).wire.info(); info.Probes > 9 {
 		t.Errorf("the kernel has made %d of its 15 tries", info.Probes)
 	}
 	r.path.lose(p.port, nil)
@@ -93,7 +90,7 @@ func TestAStalledBackupUsesUpNoLimitOfAConnection(t *testing.T) {
 		invite := p.notice("old")
 		invite.Spare, invite.Data = true, bytes.Replace(invite.Data, []byte("NOTIFY"), []byte("INVITE"), 1)
 		p.crossAWrite(invite)
-		time.Sleep(inviteLimit + 2*watchEvery)
+		time.Sleep(connection.InviteLimit + 2*connection.WatchEvery)
 		p.setFate(confirmedMark)
 		r.Send(p.notice("new"))
 		p.want("old")
@@ -107,18 +104,17 @@ func TestTheKernelDoesNotRunOutOfTriesInAnOutageOfAnyLength(t *testing.T) {
 		r.path.lose(p.port, everything) // An ACK would start the count again.
 		c := r.streamOf(p.flow)
 		eventually(t, "the kernel holds the bytes back", func() bool {
-			c.watch.mu.Lock()
-			defer c.watch.mu.Unlock()
+			c.mu.Lock()
+			defer c.mu.Unlock()
 			return c.watch.heldBack
 		})
 		// The tries of many minutes then come within seconds.
 		nettest.Must(t, rawconn.Control(c.wire.raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000) }))
 		eventually(t, "the kernel counts no more tries", func() bool {
-			info, running := c.watch.state()
-			if !running {
+			if !c.isOpen() {
 				t.Fatal("the connection was given up")
 			}
-			return info.Unacked > 0
+			return c.wire.info().Unacked > 0
 		})
 		r.path.lose(p.port, nil)
 		p.setFate(confirmedMark)

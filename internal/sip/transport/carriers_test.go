@@ -11,6 +11,7 @@ import (
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/siptest"
 )
 
@@ -104,9 +105,9 @@ func TestARequestGoesByANewConnectionIfTheInheritedOneHasClosed(t *testing.T) {
 }
 
 // withCarrier is withPhone for a connection that a carrier has opened.
-func withCarrier(t *testing.T, test func(r *crashRig, carrier *crashPhone)) {
+func withCarrier(t *testing.T, listens bool, test func(r *crashRig, carrier *crashPhone)) {
 	if r := newCrashRig(t); r != nil {
-		r.cfg.IsCarrier = func(sip.Flow) bool { return true }
+		r.cfg.IsCarrier, r.cfg.Listens = func(sip.Flow) bool { return true }, func(netip.Addr) bool { return listens }
 		r.takeOver(r.crash(), func() {})
 		await(t, r.site(nearEnd).arrivals.settled)
 		test(r, r.newPhone("carrier", nil))
@@ -114,11 +115,35 @@ func withCarrier(t *testing.T, test func(r *crashRig, carrier *crashPhone)) {
 }
 
 func TestAConnectionThatACarrierOpenedOutlivesAShortCut(t *testing.T) {
-	withCarrier(t, func(r *crashRig, carrier *crashPhone) {
+	withCarrier(t, false, func(r *crashRig, carrier *crashPhone) {
 		r.path.lose(carrier.port, everything)
 		r.Send(carrier.notice("news"))
-		time.Sleep(stallLimit + 3*watchEvery)
+		time.Sleep(connection.StallLimit + 3*connection.WatchEvery)
 		r.path.lose(carrier.port, nil)
 		carrier.want("news")
+	})
+}
+
+func TestADeadConnectionThatACarrierOpenedFailsSoon(t *testing.T) {
+	withCarrier(t, true, func(r *crashRig, carrier *crashPhone) {
+		r.path.lose(carrier.port, everything)
+		began := time.Now()
+		r.Send(carrier.notice("news"))
+		if await(t, r.failures); time.Since(began) >= 2*connection.StallLimit {
+			t.Errorf("it failed after %v", time.Since(began))
+		}
+	})
+}
+
+func TestADialledConnectionComesStraightBackWithItsAddress(t *testing.T) {
+	withPhone(t, func(r *crashRig, _ *crashPhone) {
+		carrier := r.dialCarrier()
+		r.leave()
+		r.Release(nearEnd)
+		r.backup.inherited = r.backup.left()
+		r.hold(nearEnd, r.epoch+1)
+		close(r.backup.mayFetch)
+		r.Send(carrier.notice("second"))
+		carrier.want("second")
 	})
 }

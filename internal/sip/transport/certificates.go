@@ -96,7 +96,7 @@ func (c *certificates) client(name string) *tls.Config {
 
 // accept does a server's handshake. Thousands come together when phones boot, and Go would run them all
 // ahead of calls and audio that became ready later. So they take turns on a few cores.
-func (c *certificates) accept(conn net.Conn, expected bool) (net.Conn, error) {
+func (c *certificates) accept(conn net.Conn, expected bool) (*tlsrecord.Conn, error) {
 	turn := &turnTaker{Conn: conn, cores: c.cores}
 	if expected {
 		turn.cores = c.coresForCalls

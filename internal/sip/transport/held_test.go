@@ -10,10 +10,15 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/rawconn"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/marks"
 )
 
 func phonesBytes(s segment) bool { return !s.toPhone && len(s.data) > 0 }
+
+func (c *stream) holdsNothingBack() bool {
+	return c.isOpen() && ask(c, func(m *connection.Machine) bool { return !m.Suspected() && !m.Stalled() }) && c.wire.read.Load() == 0
+}
 
 // sendUnacknowledged sends a request that gets into a mark, while nothing reaches the phone.
 func (p *crashPhone) sendUnacknowledged() {
@@ -50,7 +55,7 @@ func TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage(t *testing.T) {
 	}
 	stalled, read, idle := r.newPhone("stalled", nil), r.newPhone("read", nil), r.newPhone("idle", nil)
 	read.send(read.Invite("101"))
-	read.awaitMark("the INVITE", func(p parcel) bool { return len(p.Unhandled) > 0 })
+	read.awaitMark("the INVITE", func(p connection.Mark) bool { return len(p.Unhandled) > 0 })
 	r.path.lose(stalled.port, phonesBytes)
 	stalled.send(stalled.Invite("101"))
 	stalled.send(stalled.Invite("102"))
@@ -58,13 +63,13 @@ func TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	r.afterOutage = true
 	r.takeOver(left, func() {})
-	read.awaitMark("the INVITE", func(p parcel) bool { return len(p.Unhandled) > 0 })
+	read.awaitMark("the INVITE", func(p connection.Mark) bool { return len(p.Unhandled) > 0 })
 	await(t, r.site(nearEnd).arrivals.settled)
 	r.afterOutage = false
 	r.takeOver(r.crash(), func() {}) // The next knows of no outage.
 	eventually(t, "the idle phone has been heard", func() bool {
 		c := r.streamOf(idle.flow)
-		return c != nil && c.watch.running() && c.wire.backOff.clear.Load()
+		return c != nil && c.holdsNothingBack()
 	})
 	r.path.lose(stalled.port, nil)
 	for _, p := range []*crashPhone{read, stalled, stalled} {
@@ -153,12 +158,11 @@ func TestARepeatedSegmentLeavesNoDoubtOnLaterInvites(t *testing.T) {
 		r.takeOver(r.crash(), func() {})
 		eventually(t, "the phone has sent its request again", func() bool {
 			if c := r.streamOf(p.flow); c != nil {
-				info, _ := c.watch.state()
-				return info.Data_segs_in > 0
+				return c.isOpen() && c.wire.info().Data_segs_in > 0
 			}
 			return false
 		})
 		r.path.lose(p.port, nil)
-		eventually(t, "it is known to hold nothing back", r.streamOf(p.flow).wire.backOff.clear.Load)
+		eventually(t, "it is known to hold nothing back", r.streamOf(p.flow).holdsNothingBack)
 	})
 }

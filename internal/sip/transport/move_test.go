@@ -1,19 +1,22 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/netip"
 	"strings"
 	"testing"
-	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
+	"stayline/internal/sip/marks"
 	"stayline/internal/sip/siptest"
 )
 
@@ -24,20 +27,46 @@ func (r *rig) dialTLS(config *tls.Config) *client {
 	return newClient(r.t, conn)
 }
 
+// drainRig is an address whose holders give it up, one after another.
+type drainRig struct {
+	*rig
+	backup *memoryBackup
+}
+
+func idleDrainRig(t *testing.T, cfg Config, inherited []marks.Mark) drainRig {
+	backup := newMemoryBackup(inherited)
+	close(backup.mayFetch)
+	cfg.Backups = func(context.Context, cluster.Address) Backup { return backup }
+	r := drainRig{idleRig(t, cfg), backup}
+	r.planned = true
+	return r
+}
+
+func newDrainRig(t *testing.T, cfg Config) drainRig {
+	r := idleDrainRig(t, cfg, nil)
+	r.hold(someIP(), 1)
+	return r
+}
+
+func (r *rig) leave() {
+	left := make(chan struct{})
+	r.Leave(r.ip, func() { close(left) })
+	await(r.t, left)
+}
+
 // pass moves the address and one connection to a new transport, and calls meanwhile when neither has the connections.
-func (r *rig) pass(meanwhile func()) *rig {
+func (r drainRig) pass(meanwhile func()) drainRig {
 	r.t.Helper()
-	heir, packed, unpacked := newRig(r.t, someIP(), Config{SIP: r.cfg.SIP}), make(chan [][]byte), make(chan bool)
-	r.Pack(r.ip, func(parcels [][]byte) { packed <- parcels })
-	parcels := await(r.t, packed)
-	if len(parcels) != 1 {
-		r.t.Fatalf("%d parcels, want 1", len(parcels))
+	r.leave()
+	left := r.backup.left()
+	if len(left) != 1 {
+		r.t.Fatalf("%d marks, want 1", len(left))
 	}
+	heir := idleDrainRig(r.t, Config{SIP: r.cfg.SIP}, left)
 	meanwhile()
-	heir.Unpack(parcels, func() { unpacked <- true })
-	await(r.t, unpacked)
-	r.Release(r.ip)
 	heir.hold(r.ip, r.epoch+1)
+	await(r.t, heir.site(r.ip).arrivals.settled) // Without the kernel's gate, only the giver's deaf listener keeps resets back.
+	r.Release(r.ip)
 	return heir
 }
 
@@ -51,8 +80,8 @@ func TestConnectionsMoveWithTheirAddress(t *testing.T) {
 		"TLS 1.2": func(r *rig) *client { return r.dialTLS(&tls.Config{MaxVersion: tls.VersionTLS12}) },
 		"TLS 1.3": func(r *rig) *client { return r.dialTLS(&tls.Config{}) },
 	} {
-		r := newRig(t, someIP(), cfg)
-		c := dial(r)
+		r := newDrainRig(t, cfg)
+		c := dial(r.rig)
 		ok := r.greet(c)
 		wantArrival := func(method sipgo.RequestMethod) {
 			t.Helper()
@@ -92,7 +121,7 @@ func TestWhatThePhoneHasNotReadMovesToo(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	r := newRig(t, someIP(), Config{})
+	r := newDrainRig(t, Config{})
 	dialer := net.Dialer{Control: smallBuffer}
 	conn, err := dialer.Dial("tcp", netip.AddrPortFrom(r.ip, r.cfg.SIP.Port).String())
 	nettest.Must(t, err)
@@ -113,7 +142,7 @@ func TestAnOldCipherMovesToo(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	r := newRig(t, someIP(), withCertificate(t, "server.test"))
+	r := newDrainRig(t, withCertificate(t, "server.test"))
 	old := r.dialTLS(connectionKinds["TLS 1.2 CBC"].Clone())
 	ok := r.greet(old)
 	if !r.Movable(ok.Flow) {
@@ -128,7 +157,7 @@ func TestAConnectionToACarrierIsPacked(t *testing.T) {
 		return
 	}
 	carrier := newRig(t, someIP(), withCertificate(t, "carrier.test"))
-	r := newRig(t, someIP(), Config{SIP: config.SIP{TLSCA: carrier.cfg.SIP.TLSCert}})
+	r := newDrainRig(t, Config{SIP: config.SIP{TLSCA: carrier.cfg.SIP.TLSCert}})
 	flow := sip.Flow{Transport: sip.TLS, Local: netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort), Remote: netip.AddrPortFrom(carrier.ip, r.cfg.SIP.TLSPort)}
 	request := sip.Packet{Flow: flow, Data: (&siptest.Phone{Extension: "me", Domain: "carrier.test", CallID: "c", Flow: flow}).Register(), Dial: "carrier.test"}
 	r.Send(request)
@@ -145,25 +174,11 @@ func TestAConnectionToACarrierIsPacked(t *testing.T) {
 	}
 }
 
-func TestConnectionsWhoseAddressNeverComesAreDropped(t *testing.T) {
-	if !nettest.Isolate(t) {
-		return
-	}
-	r, heir := newRig(t, someIP(), Config{}), newRig(t, someIP(), Config{})
-	flow, done := r.greet(r.dial("tcp")).Flow, make(chan bool)
-	r.Pack(r.ip, func(parcels [][]byte) { heir.Unpack(append(parcels, []byte("junk")), func() { done <- true }) })
-	await(t, done)
-	heir.discardUnpacked(time.Now())
-	if heir.hold(r.ip, r.epoch+1); heir.Connected(flow) {
-		t.Error("it is still there")
-	}
-}
-
 func TestAConnectionInItsHandshakeCannotMove(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	r := newRig(t, someIP(), withCertificate(t, "server.test"))
+	r := newDrainRig(t, withCertificate(t, "server.test"))
 	local := netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort)
 	conn, err := net.Dial("tcp", local.String())
 	nettest.Must(t, err)
@@ -177,9 +192,8 @@ func TestAConnectionInItsHandshakeCannotMove(t *testing.T) {
 	if r.Movable(flow) {
 		t.Error("it is said to be movable")
 	}
-	packed := make(chan [][]byte)
-	if r.Pack(r.ip, func(parcels [][]byte) { packed <- parcels }); len(await(t, packed)) > 0 {
-		t.Error("it was packed")
+	if r.leave(); len(r.backup.left()) > 0 {
+		t.Error("it has a mark")
 	}
 	r.Release(r.ip)
 	newClient(t, conn).wantReset()
@@ -192,7 +206,7 @@ func TestAMarkWithACipherThatThisReleaseLacksEndsInAReset(t *testing.T) {
 	}
 	p := r.newPhone("phone", &tls.Config{})
 	left := r.crash()
-	mark, err := codec.Decode[parcel](left[0].Data)
+	mark, err := codec.Decode[connection.Mark](left[0].Data)
 	nettest.Must(t, err)
 	mark.TLS.Suite = tls.TLS_RSA_WITH_RC4_128_SHA
 	left[0].Data = codec.Encode(mark)

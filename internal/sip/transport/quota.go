@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/recent"
 )
 
@@ -69,7 +70,7 @@ func (q *quota) admit(c *stream) bool {
 	admitted := !q.full()
 	if admitted {
 		connections.Inc()
-		if c.rank = &q.strangers; needed || c.kept.Load() {
+		if c.rank = &q.strangers; needed || ask(c, (*connection.Machine).Standing) != connection.Stranger {
 			c.rank = &q.kept
 		}
 		c.place = c.rank.PushBack(c)
@@ -114,7 +115,7 @@ func (q *quota) called(c *stream) {
 }
 
 func (q *quota) promote(c *stream) {
-	if c.kept.Store(true); c.place != nil && c.rank == &q.strangers {
+	if c.place != nil && c.rank == &q.strangers {
 		q.strangers.Remove(c.place)
 		c.rank, c.place = &q.kept, q.kept.PushFront(c)
 	}

@@ -7,7 +7,11 @@ import (
 	"slices"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/clock"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 )
 
 const (
@@ -27,37 +31,59 @@ type reader struct {
 	timed  bool // The deadline for the rest of a message or a TLS record runs.
 }
 
-// run returns why the stream cannot be read any more.
-func (r *reader) run() error {
-	for {
-		if err := r.deliver(); err != nil {
-			return err
+// run reads until the connection ends or is frozen.
+func (r *reader) run() {
+	defer close(r.done)
+	var err error
+	for err == nil {
+		if err = r.deliver(); err == nil {
+			r.note(0)
+			err = r.fill()
 		}
-		r.stream.marker.received(r.unread)
-		if err := r.fill(); err != nil {
-			return err
-		}
+	}
+	if !errors.Is(err, errFrozen) {
+		r.stream.close()
+	}
+}
+
+func (r *reader) position() connection.Reading {
+	at := connection.Reading{Offset: r.stream.wire.offsets().Receive, Unread: r.unread}
+	if r.stream.secure != nil {
+		at.TLS = r.stream.secure.Input()
+	}
+	return at
+}
+
+// note tells the machine where the reader stands, and then answers so many keep-alives. Their mark thus covers them.
+func (r *reader) note(pongs int) {
+	c := r.stream
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.state.Read(r.position())
+	c.marker.schedule()
+	for range pongs {
+		c.writer.pong()
 	}
 }
 
 // fill reads from the socket at most once.
 func (r *reader) fill() (err error) {
 	c := r.stream
-	switch halfway := len(r.unread) > 0 || c.secure().Buffered(); {
+	switch halfway := len(r.unread) > 0 || c.secure.Buffered(); {
 	case halfway && !r.timed:
 		r.timed = true
 		_ = c.wire.SetReadDeadline(time.Now().Add(messageTimeout))
 	case !halfway && r.timed: // It was a TLS record without text.
 		r.clearDeadline()
 	}
-	if secure := c.secure(); secure != nil {
-		r.unread, err = secure.Receive(r.unread)
+	if c.secure != nil {
+		r.unread, err = c.secure.Receive(r.unread)
 		return err
 	}
 	if cap(r.unread)-len(r.unread) < leastRead {
 		r.unread = slices.Grow(r.unread, readAhead)
 	}
-	n, err := c.conn.Read(r.unread[len(r.unread):cap(r.unread)])
+	n, err := c.wire.Read(r.unread[len(r.unread):cap(r.unread)])
 	r.unread = r.unread[:len(r.unread)+n]
 	return err
 }
@@ -87,21 +113,26 @@ func (r *reader) deliver() error {
 
 func (r *reader) receive(data []byte) {
 	c := r.stream
-	if bytes.HasPrefix(data, registerLine) {
-		c.writer.registering.Store(true)
+	message := c.site.t.parse(data, c.flow)
+	if message == nil {
+		return
+	}
+	label, at, now := sip.LabelOf(message), c.wire.receipt.arrival(len(r.unread) > 0 || c.secure.Buffered()), clock.BootNow()
+	if label.Requests(sipgo.REGISTER) {
 		c.wire.unanswered.Store(false) // It is our turn, however soon the answer is queued.
+	}
+	c.mu.Lock()
+	age := c.state.Age(now, label)
+	c.state.Deliver(now, label, data, age, r.position())
+	if c.marker.schedule(); c.name != "" && label.Status == 0 {
+		c.asked = append(c.asked[max(0, len(c.asked)+1-maxAsked):], label.Transaction)
 	}
 	if !c.site.open() {
 		// No ACK leaves either, so the peer backs off and holds back what follows. This one leaves as the gate opens.
 		c.writer.pong()
 	}
-	if message := c.site.t.parse(data, c.flow); message != nil {
-		c.proven.Store(true)
-		at := c.wire.receipt.arrival(len(r.unread) > 0 || c.secure().Buffered())
-		sent := c.wire.backOff.date(message, at)
-		c.marker.delivering(message, data, r.unread, at.Sub(sent))
-		c.site.t.cfg.OnMessage(message, c.flow, sent)
-	}
+	c.mu.Unlock()
+	c.site.t.cfg.OnMessage(message, c.flow, at.Add(-age))
 }
 
 // skipLineEnds answers each pair of them between messages (RFC 5626 §4.4.1).
@@ -112,12 +143,8 @@ func (r *reader) skipLineEnds() {
 		return
 	}
 	r.clearDeadline()
-	r.stream.marker.received(r.unread) // So that the answer's mark covers them.
-	for range lines {
-		if r.lines++; r.lines%2 == 0 {
-			r.stream.writer.pong()
-		}
-	}
+	r.note((r.lines%2 + lines) / 2)
+	r.lines += lines
 }
 
 func (r *reader) clearDeadline() {

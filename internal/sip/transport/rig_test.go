@@ -51,6 +51,7 @@ type rig struct {
 	t        *testing.T
 	ip       netip.Addr
 	epoch    ident.Epoch
+	planned  bool
 	shut     atomic.Bool
 	marked   atomic.Int32
 	arrivals chan input
@@ -76,7 +77,7 @@ func newRig(t *testing.T, ip netip.Addr, cfg Config) *rig {
 
 func (r *rig) hold(ip netip.Addr, epoch ident.Epoch) {
 	r.ip, r.epoch = ip, epoch
-	nettest.Must(r.t, r.Hold(cluster.Address{IP: ip, Epoch: epoch}))
+	nettest.Must(r.t, r.Hold(cluster.Address{IP: ip, Epoch: epoch, Planned: r.planned}))
 }
 
 func idleRig(t *testing.T, cfg Config) *rig {

@@ -1,16 +1,13 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +18,7 @@ import (
 	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/recent"
 	"stayline/internal/sip/tcprepair"
 )
@@ -37,32 +35,36 @@ const (
 type site struct {
 	unbound sync.Map // The error of each sip.Transport whose listener is still being tried.
 
-	t        *Transport
-	local    netip.AddrPort // For UDP and TCP.
-	epoch    ident.Epoch
-	since    time.Time // On the cluster's clock.
-	opened   time.Time
-	ctx      context.Context
-	cancel   context.CancelFunc
-	udp      *net.UDPConn
-	raw      syscall.RawConn
-	anyLeft  atomic.Bool // A connection goes on at the next holder.
-	backup   Backup      // Nil if there is none.
-	arrivals *arrivals
-	claims   claims
+	t       *Transport
+	local   netip.AddrPort // For UDP and TCP.
+	epoch   ident.Epoch
+	planned bool      // The last holder gave the address up while alive.
+	since   time.Time // On the cluster's clock.
+	opened  time.Time
+	ctx     context.Context
+	cancel  context.CancelFunc
+	udp     *net.UDPConn
+	raw     syscall.RawConn
+	// lingering ends when the sockets of a closed site are needed no more, and gone is closed once its connections are.
+	lingering context.Context
+	depart    context.CancelFunc
+	gone      chan struct{}
+	backup    Backup // Nil if there is none.
+	arrivals  *arrivals
+	claims    claims
 
 	mu        sync.Mutex
 	listeners []syscall.RawConn
-	packed    bool // It takes no new connection.
+	leaving   bool // It takes no new connection.
 	streams   streams
 	heard     *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
 }
 
-// openSite goes on with the connections that have been unpacked for it, and then with those that have marks.
-func openSite(t *Transport, address cluster.Address, unpacked []*arrival) (*site, error) {
+// openSite goes on with the connections that have marks.
+func openSite(t *Transport, address cluster.Address) (*site, error) {
 	ip := address.IP
 	s := &site{
-		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, since: clock.Now(), opened: time.Now(),
+		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, planned: address.Planned, since: clock.Now(), opened: time.Now(),
 		claims: claims{asked: map[ident.CallID]span{}}, streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
 	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp4", s.local.String())
@@ -74,17 +76,20 @@ func openSite(t *Transport, address cluster.Address, unpacked []*arrival) (*site
 		return nil, errors.Join(err, conn.Close())
 	}
 	s.ctx, s.cancel = context.WithCancel(t.ctx)
-	if t.cfg.Backups != nil {
+	s.lingering, s.depart = context.WithCancel(t.ctx)
+	if s.gone = make(chan struct{}); t.cfg.Backups != nil {
 		s.backup = t.cfg.Backups(s.ctx, address)
 	}
 	inherits := s.backup != nil && address.Epoch > 1
 	s.arrivals = newArrivals(s, inherits)
-	slices.SortStableFunc(unpacked, func(a, b *arrival) int { return cmp.Compare(b.Urge, a.Urge) })
-	for _, a := range unpacked {
-		s.arrivals.add(a)
-	}
 	if inherits {
-		t.group.Go(s.arrivals.inherit)
+		last, returns := t.closing.Load(ip)
+		t.group.Go(func() {
+			if returns {
+				s.succeed(last.(*site))
+			}
+			s.arrivals.inherit()
+		})
 	}
 	t.group.Go(s.readDatagrams)
 	s.listen(sip.TCP, s.local)
@@ -126,36 +131,39 @@ func (t *Transport) dialer() net.Dialer {
 func (s *site) close() {
 	s.cancel()
 	_ = s.udp.Close()
+	s.t.closing.Store(s.local.Addr(), s)
 	s.t.group.Go(func() {
 		s.mu.Lock()
-		streams := s.streams.all()
+		streams, left := s.streams.all(), s.leaving
 		s.mu.Unlock()
 		for _, c := range streams {
-			if !c.hasLeft.Load() { // Its reset must leave while the address is still here.
+			if ask(c, (*connection.Machine).Phase) != connection.Left { // Its reset must leave while the address is still here.
 				c.close()
 			}
 		}
-		s.awaitDeparture()
-		for _, c := range streams {
-			if c.close(); c.hasLeft.Load() {
-				s.t.lingering.CompareAndDelete(portsOf(c.wire.start), c.wire)
-			}
+		if left {
+			clock.Pause(s.lingering, deafTime)
 		}
+		s.depart()
+		for _, c := range streams {
+			c.close()
+		}
+		close(s.gone)
+		s.t.closing.CompareAndDelete(s.local.Addr(), s)
 	})
 }
 
-// awaitDeparture returns when the sockets of a closed site are needed no more.
-func (s *site) awaitDeparture() {
-	if s.anyLeft.Load() {
-		clock.Pause(s.t.ctx, deafTime)
-	}
+// succeed returns once the address's last site here has no sockets left, which would be in the way of an adoption.
+func (s *site) succeed(last *site) {
+	last.depart()
+	finished(s.ctx, last.gone)
 }
 
 // stopAccepting returns the last connections that the site will have.
 func (s *site) stopAccepting() []*stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.packed = true
+	s.leaving = true
 	for _, listener := range s.listeners {
 		_ = rawconn.Control(listener, tcprepair.Deafen)
 	}
@@ -207,8 +215,7 @@ func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 		}
 		s.unbound.Delete(transport)
 		s.t.group.Go(func() {
-			<-s.ctx.Done()
-			s.awaitDeparture()
+			<-s.lingering.Done()
 			_ = listener.Close()
 		})
 		s.accept(listener, transport, local)
@@ -251,7 +258,7 @@ func (s *site) bind(local netip.AddrPort) (*net.TCPListener, error) {
 func (s *site) startHearing() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.packed || !s.arrivals.isSettled() {
+	if s.leaving || !s.arrivals.isSettled() {
 		return
 	}
 	for _, listener := range s.listeners {
@@ -287,7 +294,7 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 // add puts a stream in the place of any other between its ports, and reports whether the site still takes any.
 func (s *site) add(c *stream) bool {
 	s.mu.Lock()
-	replaced, packed := s.streams.put(c), s.packed
+	replaced, packed := s.streams.put(c), s.leaving
 	s.mu.Unlock()
 	if replaced != nil {
 		replaced.close()
@@ -304,18 +311,18 @@ func (s *site) stream(flow sip.Flow) *stream {
 
 // streamFor returns the packet's connection, which may be one whose mark is still to come, or a new one if the
 // packet says whom to dial. Else it returns nil.
-func (s *site) streamFor(packet sip.Packet) *stream {
+func (s *site) streamFor(packet connection.Message) *stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.streams.carrying(packet)
 	if c == nil && packet.Dial == "" && s.streams.named(packet.Flow, "") != nil {
 		return nil
 	}
-	if c != nil || s.ctx.Err() != nil || s.packed {
+	if c != nil || s.ctx.Err() != nil || s.leaving {
 		return c
 	}
 	c = newStream(s, packet.Flow)
-	c.name = nameFor(packet)
+	c.name = nameFor(packet.Packet)
 	switch {
 	case s.arrivals.await(c, packet.Dial):
 	case packet.Dial != "":

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 )
 
 const (
@@ -24,32 +24,29 @@ const (
 // A phone's is kept, since that ends within longestBackOff, and some phones take longer to reconnect.
 func stall(c *stream) {
 	hasten(c)
-	c.unheard.Store(true)
+	c.decide(true)
 	if c.isCarriers() {
 		time.AfterFunc(carrierStall, func() {
-			if c.stalled() && c.watch.running() && c.site.open() {
+			if c.stalled() && c.site.open() {
 				c.resetForGap()
 			}
 		})
 	}
 }
 
-func (c *stream) stalled() bool { return c.unheard.Load() && c.wire.read.Load() == 0 }
+func (c *stream) stalled() bool { return ask(c, (*connection.Machine).Stalled) }
 
 // aroundStall returns the stream for a packet whose own is stalled, so that no response can come. A new call dials anew.
 // A call that is up is told, or it would clear the end for its silence.
-func (s *site) aroundStall(c *stream, packet sip.Packet) *stream {
-	message, _ := sip.Parse(packet.Data)
-	request, _ := message.(*sipgo.Request)
-	if request == nil || !request.IsInvite() && request.Method != sipgo.UPDATE && request.Method != sipgo.OPTIONS {
-		return c
-	}
-	switch inDialog := request.To().Params.Has("tag"); {
-	case !inDialog && request.IsInvite() && packet.Dial != "":
+func (s *site) aroundStall(c *stream, message connection.Message) *stream {
+	label := message.Label
+	probes := label.Requests(sipgo.INVITE) || label.Requests(sipgo.UPDATE) || label.Requests(sipgo.OPTIONS)
+	switch {
+	case label.OpensCall() && message.Dial != "":
 		c.resetForGap()
-		return s.streamFor(packet)
-	case inDialog && packet.Dial == "" && s.t.cfg.OnFlowFailed != nil:
-		s.t.cfg.OnFlowFailed(packet)
+		return s.streamFor(message)
+	case probes && label.InDialog && message.Dial == "" && s.t.cfg.OnFlowFailed != nil:
+		s.t.cfg.OnFlowFailed(message.Packet)
 	}
 	return c
 }
@@ -61,7 +58,7 @@ func hasten(c *stream) {
 	start := c.wire.start
 	hint := unreachable(start.Local, start.Remote, start.Next.Receive)
 	for range hints {
-		if info, running := c.watch.state(); !running || info.Bytes_received > 0 || !c.site.open() {
+		if !c.isOpen() || c.wire.info().Bytes_received > 0 || !c.site.open() {
 			return
 		}
 		c.site.t.resets.send(start.Remote.Addr(), hint)

@@ -23,7 +23,7 @@ func (p *crashPhone) stallAtAnHeir() {
 	r.takeOver(left, func() {})
 	eventually(p.t, "the heir knows of the stall", func() bool {
 		c := r.streamOf(p.flow)
-		return c != nil && c.unheard.Load()
+		return c != nil && c.stalled()
 	})
 }
 

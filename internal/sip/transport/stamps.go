@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/sip/connection"
 )
 
 // A message is as old as its arrival at the machine. A process that was frozen or starved reads it much later, and its
@@ -15,7 +16,7 @@ import (
 
 const (
 	// wakeEvery is how often the process checks that it runs. One that has not for pauseTime may have left bytes unread.
-	wakeEvery = 100 * time.Millisecond
+	wakeEvery = connection.OutageError
 	pauseTime = 500 * time.Millisecond
 	// stepSize is the least change of the machine's wall clock that counts as a step.
 	stepSize = 50 * time.Millisecond
@@ -110,7 +111,7 @@ func (r *receipt) note(fd int, more bool, pauses *pauses) {
 // arrival dates a message. One that other bytes have followed may be as old as the pause in which they came.
 func (r *receipt) arrival(followed bool) time.Time {
 	switch {
-	case r.newest == 0: // It came in a parcel.
+	case r.newest == 0: // It came in a mark.
 		return clock.Now()
 	case followed || r.more:
 		return r.oldest.Time()

@@ -1,51 +1,56 @@
 package transport
 
 import (
-	"bytes"
 	"container/list"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"
 )
 
 const dialTimeout = 4 * time.Second
 
-// stream is the life of one TCP or TLS connection: it gets a socket, is served, and closes. Its parts do the rest.
+// maxAsked is more requests than wait for their final responses on one connection.
+const maxAsked = 256
+
+// stream runs one connection.Machine on a socket. Its parts bring that the events, and do what it says.
 type stream struct {
 	site    *site
 	flow    sip.Flow
 	dialled bool
-	name    string      // For which its peer's certificate is checked; empty unless we dial it with TLS. It changes only under the site's lock.
-	stored  atomic.Bool // Its sequence numbers are in a binding, so an heir can reset it.
-	kept    atomic.Bool // It belongs to a phone or a carrier.
-	hasLeft atomic.Bool // It goes on at the next holder.
-	proven  atomic.Bool // A message has come on it, or it came from another holder.
-	flooded atomic.Bool // Its queue has overflowed.
-	unheard atomic.Bool // Its peer had sent bytes that did not come when they were asked for.
-	// inherited says that it was the last holder's, whether or not it can go on here.
-	inherited atomic.Bool
-
-	reader reader
-	writer writer
-	marker marker
-	watch  watch
+	name    string // For which its peer's certificate is checked; empty unless we dial it with TLS. It changes only under the site's lock.
+	reader  reader
 
 	// Under quota's lock:
 	place    *list.Element // Nil unless it counts.
 	rank     *list.List
 	calledAt time.Time
 
+	// mu is taken after the site's and the quota's locks.
 	mu     sync.Mutex
-	wire   *wire    // Nil until there is a socket.
-	conn   net.Conn // The wire, or TLS over it. Nil until that is ready.
-	closed bool
+	state  connection.Machine
+	wire   *wire           // Nil until there is a socket.
+	secure *tlsrecord.Conn // Nil for plain TCP, and while it is Opening.
+	writer writer
+	marker marker
+	watch  watch
+	// asked has the last requests on a stream that has a name.
+	asked []sip.Transaction
+}
+
+// ask is for one call of the machine that nothing need follow under the same lock.
+func ask[T any](c *stream, question func(*connection.Machine) T) T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return question(&c.state)
 }
 
 func newStream(s *site, flow sip.Flow) *stream {
@@ -65,7 +70,7 @@ func (c *stream) attachAt(conn *net.TCPConn, start tcprepair.State) bool {
 	w := newWire(c, conn, start)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed || c.site.ctx.Err() != nil {
+	if c.state.Phase() == connection.Closed || c.site.ctx.Err() != nil {
 		w.abort(false)
 		return false
 	}
@@ -76,7 +81,7 @@ func (c *stream) attachAt(conn *net.TCPConn, start tcprepair.State) bool {
 func (c *stream) serveAccepted() {
 	_ = c.wire.SetDeadline(time.Now().Add(messageTimeout))
 	if c.flow.Transport != sip.TLS {
-		c.serve(c.wire)
+		c.serve(nil)
 	} else if conn, err := c.site.t.tls.accept(c.wire, c.site.t.quota.expects(c.flow.Remote.Addr())); err == nil {
 		c.serve(conn)
 	} else {
@@ -98,9 +103,10 @@ func (c *stream) serveDialled(name string) {
 
 // dial connects from the flow's address but not its port, which the listener has. The connection
 // goes by the flow that asked for it all the same, so that answers are seen to come back along that.
-func (c *stream) dial(name string) (net.Conn, error) {
+// It returns nil for plain TCP.
+func (c *stream) dial(name string) (*tlsrecord.Conn, error) {
 	t := c.site.t
-	if c.kept.Store(true); !c.site.open() || !t.quota.admit(c) {
+	if c.raise(connection.Kept); !c.site.open() || !t.quota.admit(c) {
 		return nil, net.ErrClosed
 	}
 	dialer := t.dialer()
@@ -113,7 +119,7 @@ func (c *stream) dial(name string) (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	if c.wire.hush.end(); c.flow.Transport != sip.TLS {
-		return c.wire, nil
+		return nil, nil
 	}
 	_ = conn.SetDeadline(dialer.Deadline)
 	defer func() { _ = conn.SetDeadline(time.Time{}) }()
@@ -121,15 +127,27 @@ func (c *stream) dial(name string) (net.Conn, error) {
 }
 
 // serve reads until the connection ends or is frozen.
-func (c *stream) serve(conn net.Conn) {
-	c.begin(conn)
+func (c *stream) serve(secure *tlsrecord.Conn) {
+	var keys *tlsrecord.State
+	if secure != nil {
+		keys = new(secure.Input())
+		keys.Out = secure.Output()
+	}
+	c.mu.Lock()
+	if c.secure = secure; c.state.Open(clock.BootNow(), c.wire.endHandshake(), keys, c.dialled) {
+		c.watch.timer = time.AfterFunc(connection.SilenceLimit, c.watch.check)
+	}
+	c.writer.start()
+	c.mu.Unlock()
 	// A carrier may send a call's next request on any connection that it has, and never sends it twice.
 	if !c.dialled && c.isCarriers() {
-		if c.site.t.quota.keep(c); c.marker.sending(nil, nil) == nil && c.marker.marked() {
+		c.raise(connection.Kept)
+		wait := ask(c, func(m *connection.Machine) func() bool { return c.marker.mark(m.Mark) })
+		if wait() && ask(c, (*connection.Machine).Marked) {
 			c.wire.hush.end()
 		}
 	}
-	c.run()
+	c.reader.run()
 }
 
 // isCarriers reports whether the peer is a carrier, whichever side opened the connection.
@@ -138,91 +156,76 @@ func (c *stream) isCarriers() bool {
 	return c.dialled || isCarrier != nil && isCarrier(c.flow)
 }
 
-// begin makes the stream ready to be read, written and moved.
-func (c *stream) begin(conn net.Conn) {
+func (c *stream) raise(to connection.Standing) {
 	c.mu.Lock()
-	if c.conn = conn; !c.closed {
-		c.watch.begin(c.wire)
-	}
+	wasStranger := c.state.Standing() == connection.Stranger
+	c.state.Raise(to)
 	c.mu.Unlock()
-	c.marker.begin()
-}
-
-func (c *stream) run() {
-	defer close(c.reader.done)
-	c.writer.begin()
-	if err := c.reader.run(); !errors.Is(err, errFrozen) {
-		c.close()
+	if wasStranger {
+		c.site.t.quota.keep(c)
 	}
 }
 
-// secure returns nil for plain TCP.
-func (c *stream) secure() *tlsrecord.Conn {
-	secure, _ := c.conn.(*tlsrecord.Conn)
-	return secure
+func (c *stream) isOpen() bool { return ask(c, (*connection.Machine).Phase) == connection.Open }
+
+func (c *stream) movable() bool { return c.site.backup != nil && ask(c, (*connection.Machine).Movable) }
+
+// noteAcknowledged is called with the lock held.
+func (c *stream) noteAcknowledged() {
+	if c.state.Owed() {
+		c.state.Acknowledged(c.wire.acknowledged())
+	}
 }
 
-func (c *stream) movable() bool {
+// brought reports whether a message responds to a recent request that came on the stream.
+func (c *stream) brought(response sip.Label) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.conn != nil && c.wire.repairable()
+	return response.Status != 0 && slices.Contains(c.asked, response.Transaction)
 }
 
-// close may be called many times. Nothing that is still queued, here or in the kernel, is sent afterwards.
-func (c *stream) close() {
+func (c *stream) close() { c.end(connection.Broken) }
+
+// end may be called many times. Nothing that is still queued, here or in the kernel, is sent afterwards.
+func (c *stream) end(cause connection.Cause) {
+	t, released := c.site.t, c.site.ctx.Err() != nil
+	if released && t.cfg.Floating {
+		cause = connection.Bequeathed
+	}
 	c.site.forget(c) // First, so that whoever is refused by it can dial anew.
 	c.mu.Lock()
-	wire, again := c.wire, c.closed
-	c.closed = true
+	c.noteAcknowledged()
+	wire, phase, proven, ending := c.wire, c.state.Phase(), c.state.Proven(), c.state.Close(clock.BootNow(), cause)
+	if c.watch.timer != nil {
+		c.watch.timer.Stop()
+		c.watch.timer = nil
+	}
+	if ending.Forget {
+		c.site.backup.Forget(c.marker.id)
+	}
 	c.mu.Unlock()
-	c.site.t.quota.release(c)
-	if again {
+	if t.quota.release(c); wire != nil && phase != connection.Closed {
+		wire.abort(ending.Silent)
+	}
+	if released || phase >= connection.Left {
 		return
 	}
-	lost, unsent := c.watch.end(), c.writer.close()
-	// At the end of a floating address's tenure, its heir adopts the connection or resets it at its own pace.
-	inherited := c.site.ctx.Err() != nil && c.site.t.cfg.Floating
-	marked := c.marker.close(inherited)
-	if wire != nil {
-		wire.abort(inherited && (marked || c.stored.Load() && !c.writer.registering.Load() && len(unsent) == 0))
+	for _, packet := range ending.Redial {
+		t.Send(packet)
 	}
-	c.fail(lost, true)
-	c.fail(unsent, false)
-	if tell := c.site.t.cfg.OnDialledLost; tell != nil && c.dialled && c.proven.Load() && c.site.ctx.Err() == nil && !c.hasLeft.Load() {
-		tell(c.flow)
+	for _, packet := range ending.Failed {
+		t.failed(packet)
 	}
-}
-
-// fail disposes of packets that the peer of a closed stream may lack. If the connection had worked, the fault is
-// likely its own and not the host's, so those that say whom to dial go by a new one. An INFO that was written does not,
-// since the peer may have played its digit and forgotten the transaction (RFC 3261 §17.2.2).
-func (c *stream) fail(packets []sip.Packet, written bool) {
-	for _, packet := range packets {
-		switch {
-		case c.site.ctx.Err() != nil || isPong(packet.Data):
-		case packet.Dial != "" && c.hadWorked():
-			if !written || !bytes.HasPrefix(packet.Data, []byte("INFO ")) {
-				c.site.t.Send(packet)
-			}
-		default:
-			c.site.t.failed(packet)
-		}
+	if t.cfg.OnDialledLost != nil && c.dialled && proven {
+		t.cfg.OnDialledLost(c.flow)
 	}
-}
-
-// hadWorked is false for a connection that ended at once, so that a packet which ends each one is not sent for ever.
-// An inherited one may have ended while its address had no holder.
-func (c *stream) hadWorked() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.flooded.Load() && (c.inherited.Load() || c.proven.Load() && time.Since(c.wire.since) > watchEvery)
 }
 
 func (c *stream) sequence() sip.Sequence {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.wire == nil {
+	if c.wire == nil || !c.wire.start.Remote.IsValid() {
 		return sip.Sequence{}
 	}
-	return c.wire.sequence()
+	return c.wire.offsets()
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 )
 
 // streams has a site's connections by Flow.Ports. Several share their ports only if we dialled them with TLS for
@@ -30,16 +31,16 @@ func (s streams) of(flow sip.Flow) *stream {
 }
 
 // carrying returns the stream that may carry a packet, or nil.
-func (s streams) carrying(packet sip.Packet) *stream {
+func (s streams) carrying(packet connection.Message) *stream {
 	flow := packet.Flow
 	if c := s.of(flow); c != nil && flow.Connection != 0 { // The peer opened this very one.
 		return c
 	}
 	if packet.Dial != "" {
-		return s.named(flow, nameFor(packet))
+		return s.named(flow, nameFor(packet.Packet))
 	}
 	if len(s[flow.Ports()]) > 1 {
-		if c := s.first(flow, func(c *stream) bool { return c.flow == flow && c.marker.brought(packet.Data) }); c != nil {
+		if c := s.first(flow, func(c *stream) bool { return c.flow == flow && c.brought(packet.Label) }); c != nil {
 			return c
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/tcprepair"
 )
@@ -61,6 +62,8 @@ type Backup interface {
 	Forget(connection uint64)
 	Inherit(ctx context.Context, each func(marks.Mark)) error
 	Adopted()
+	// Allowance is what the distance to the backups adds to a time limit.
+	Allowance() time.Duration
 }
 
 // Config is what a Transport needs. The callbacks come from any goroutine, also from inside Send, and must not block.
@@ -78,6 +81,8 @@ type Config struct {
 	Drawn func(ip netip.Addr) bool
 	// IsCarrier, if set, reports whether a connection comes from a trunk's host.
 	IsCarrier func(flow sip.Flow) bool
+	// Listens, if set, reports whether a carrier's host is known to take connections from us.
+	Listens func(host netip.Addr) bool
 	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate
@@ -106,12 +111,11 @@ type Transport struct {
 	registering, connecting *crowd
 	pauses, outages         pauses
 	started                 clock.Boot
-	// lingering has the *wire of each dialled connection that was packed, by portsOf, until its site has closed it.
-	lingering sync.Map
+	// closing has the *site of each address that has been released, until its connections are closed.
+	closing sync.Map
 
-	mu       sync.RWMutex
-	sites    map[netip.Addr]*site
-	unpacked map[netip.Addr][]*arrival // Oldest first.
+	mu    sync.RWMutex
+	sites map[netip.Addr]*site
 }
 
 // Start returns a transport that holds no address yet. It closes when ctx ends.
@@ -120,7 +124,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}, unpacked: map[netip.Addr][]*arrival{}}
+	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}}
 	t.started = clock.BootNow()
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
@@ -136,10 +140,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	t.group.Go(t.watchClock)
 	t.group.Go(func() {
 		defer tcprepair.Prepare()()
-		for clock.Pause(t.ctx, time.Second) {
-			t.discardUnpacked(time.Now().Add(-parcelLife))
-		}
-		t.discardUnpacked(time.Now().Add(parcelLife))
+		<-t.ctx.Done()
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		for _, s := range t.sites {
@@ -164,10 +165,9 @@ func (t *Transport) Hold(address cluster.Address) error {
 	if err := t.ctx.Err(); err != nil || t.sites[ip] != nil {
 		return err
 	}
-	s, err := openSite(t, address, t.unpacked[ip])
+	s, err := openSite(t, address)
 	if err == nil {
 		t.sites[ip] = s
-		delete(t.unpacked, ip)
 	}
 	return err
 }
@@ -201,11 +201,12 @@ func (t *Transport) Send(packet sip.Packet) {
 	case packet.Flow.Transport == sip.UDP:
 		s.sendDatagram(packet.Flow.Remote, packet.Data)
 	default:
-		c := s.streamFor(packet)
+		message := connection.Message{Packet: packet, Label: packet.Label()}
+		c := s.streamFor(message)
 		if c != nil && c.stalled() {
-			c = s.aroundStall(c, packet)
+			c = s.aroundStall(c, message)
 		}
-		if c == nil || !c.writer.enqueue(packet) {
+		if c == nil || !c.writer.enqueue(message) {
 			if packet.Call != "" && packet.Dial == "" {
 				t.quota.expect(packet.Flow.Remote.Addr())
 				t.resets.hurry(packet.Flow)
@@ -258,8 +259,7 @@ func (t *Transport) Sequence(flow sip.Flow) sip.Sequence {
 	if c == nil {
 		return sip.Sequence{}
 	}
-	t.quota.keep(c)
-	c.stored.Store(true)
+	c.raise(connection.Bound)
 	return c.sequence()
 }
 
@@ -284,8 +284,11 @@ func (t *Transport) Registered(flow sip.Flow) { t.resets.remove(flow) }
 func (t *Transport) Forget(flow sip.Flow) {
 	t.resets.remove(flow)
 	if c := t.streamOf(flow); c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		c.watch.probe(true)
-		c.marker.renew()
+		c.state.Renew()
+		c.marker.schedule()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/sip/connection"
 )
 
 // claimLimit is how long a peer may keep a call from being claimed. It allows TCP three tries, and a call with
@@ -32,26 +33,30 @@ func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(call
 		s.mu.Unlock()
 		calls := map[ident.CallID]bool{}
 		for _, c := range streams {
-			queued := c.writer.calls() // First, since a packet goes from the writer to the watch.
-			sent, _ := c.watch.doubts()
-			for _, call := range append(queued, sent...) {
+			for _, call := range c.undelivered() {
 				if !slices.Contains(of, call) {
 					continue
 				}
 				if calls[call] = true; s.reaches() && s.claims.waited(call, time.Now()) >= claimLimit {
 					t.cfg.Log.Info("resetting a connection that holds a lost owner's message", "remote", c.flow.Remote, "call", call)
-					c.flooded.Store(true)
-					c.close()
+					c.end(connection.Abandoned)
 				}
 			}
 		}
 		s.mu.Lock()
-		stays := !s.packed && s.ctx.Err() == nil
+		stays := !s.leaving && s.ctx.Err() == nil
 		s.mu.Unlock()
 		if stays {
 			done(calls)
 		}
 	})
+}
+
+func (c *stream) undelivered() []ident.CallID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteAcknowledged()
+	return c.state.Undelivered()
 }
 
 // claims are the calls that wait for a site's connections.
@@ -64,7 +69,7 @@ type claims struct {
 func (c *claims) waited(call ident.CallID, now time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.asked, func(_ ident.CallID, asked span) bool { return now.Sub(asked.last) > watchEvery })
+	maps.DeleteFunc(c.asked, func(_ ident.CallID, asked span) bool { return now.Sub(asked.last) > connection.WatchEvery })
 	asked, known := c.asked[call]
 	if asked.last = now; !known {
 		asked.first = now

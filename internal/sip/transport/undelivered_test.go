@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/sip/connection"
 )
 
 func (r *crashRig) askUndelivered() <-chan map[ident.CallID]bool {
@@ -43,7 +44,7 @@ func TestAMessageThatCountsAsDeliveredCanNoLongerArrive(t *testing.T) {
 		for await(t, r.askUndelivered())["call"] {
 			time.Sleep(lull)
 		}
-		if took := time.Since(began); took < claimLimit || took >= lastWayLimit {
+		if took := time.Since(began); took < claimLimit || took >= connection.LastWayLimit {
 			t.Errorf("the claim waited %v", took)
 		}
 		r.path.lose(p.port, nil)

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/siptest"
 )
 
@@ -124,10 +125,10 @@ func TestAnHeirTellsACallOfAMessageThatNeverArrives(t *testing.T) {
 	p := r.newPhone("phone", nil)
 	p.sendOld(everything)
 	r.Forget(p.flow)
-	p.awaitMark("the news that the phone has another flow", func(p parcel) bool { return p.Replaced })
+	p.awaitMark("the news that the phone has another flow", func(p connection.Mark) bool { return p.Replaced })
 	r.takeOver(r.crash(), func() {})
 	began := time.Now()
-	if failed := await(t, r.failures); failed.Flow != p.flow || failed.Call != "call" || time.Since(began) >= lastWayLimit {
+	if failed := await(t, r.failures); failed.Flow != p.flow || failed.Call != "call" || time.Since(began) >= connection.LastWayLimit {
 		t.Fatalf("%v failed after %v", failed, time.Since(began))
 	}
 }

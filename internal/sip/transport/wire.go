@@ -16,12 +16,13 @@ import (
 	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 	"stayline/internal/sip/tcprepair"
 )
 
 const (
 	gatePoll = 20 * time.Millisecond
-	// maxUnacknowledged keeps what the peer may lack within a parcel. The kernel's own buffer is no firm bound.
+	// maxUnacknowledged keeps what the peer may lack within a mark. The kernel's own buffer is no firm bound.
 	maxUnacknowledged, maxFrozen = 96 << 10, 124 << 10
 	// receiveBuffer is the size with which Linux begins.
 	receiveBuffer = 64 << 10
@@ -45,28 +46,22 @@ type wire struct {
 	start         tcprepair.State
 	since         time.Time
 	written, read atomic.Uint32
-	heard         atomic.Int64 // The clock.Boot of the last read, by any holder.
-	unanswered    atomic.Bool  // Something has been read since the last write.
+	unanswered    atomic.Bool // Something has been read since the last write.
 	frozen        atomic.Bool
 	ending        atomic.Bool // What comes is thrown away, and gets no mark.
 	receipt       receipt     // Only the reading goroutine uses it.
-	backOff       backOff     // Likewise.
 	// usable is held for each read and write, and alone while the socket is in repair mode.
 	usable sync.RWMutex
 
-	// staged counts the bytes that have been written or are about to be. The last of them, which the peer may not
-	// have, are in tail. During the handshake both are its goroutine's, and then they are under the marker's lock.
-	staged uint32
-	tail   []byte
+	// handshake has what was written before the stream opened.
+	handshake []byte
 }
 
 // newWire takes the state of a new socket, or the one from which it was restored.
 func newWire(c *stream, conn *net.TCPConn, start tcprepair.State) *wire {
 	raw, _ := conn.SyscallConn() // Fails only for a nil connection.
-	w := &wire{TCPConn: conn, stream: c, raw: raw, hush: newHush(raw), start: start, since: time.Now(), tail: start.Unacknowledged}
-	w.staged = uint32(len(start.Unsent()))
-	w.heard.Store(int64(clock.BootNow()))
-	w.start.Next.Send, w.start.Unacknowledged = start.Next.Send-w.staged, nil
+	w := &wire{TCPConn: conn, stream: c, raw: raw, hush: newHush(raw), start: start, since: time.Now()}
+	w.start.Next.Send, w.start.Unacknowledged = start.Next.Send-uint32(len(start.Unsent())), nil
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
 	_ = rawconn.Control(raw, func(fd int) error {
@@ -75,19 +70,39 @@ func newWire(c *stream, conn *net.TCPConn, start tcprepair.State) *wire {
 	return w
 }
 
-func (w *wire) repairable() bool { return w.start.Remote.IsValid() }
-
-func (w *wire) sequence() sip.Sequence {
-	if !w.repairable() {
-		return sip.Sequence{}
-	}
+// offsets returns those of the next bytes to write and to read.
+func (w *wire) offsets() sip.Sequence {
 	return sip.Sequence{Send: w.start.Next.Send + w.written.Load(), Receive: w.start.Next.Receive + w.read.Load()}
 }
 
-// stage adds bytes that are about to be sent.
-func (w *wire) stage(data []byte) {
-	w.trim()
-	w.tail, w.staged = append(w.tail, data...), w.staged+uint32(len(data))
+// endHandshake returns the state of a new socket.
+func (w *wire) endHandshake() tcprepair.State {
+	state := w.start.At(w.offsets(), w.handshake).After(time.Since(w.since))
+	w.handshake = nil
+	return state
+}
+
+// acknowledged returns the offset of the first byte that the peer may lack. A write between its two readings makes that too low.
+func (w *wire) acknowledged() uint32 {
+	written := w.offsets().Send
+	return written - uint32(w.waiting())
+}
+
+func (w *wire) info() (info unix.TCPInfo) {
+	_ = rawconn.Control(w.raw, func(fd int) error {
+		read, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			info = *read
+		}
+		return err
+	})
+	return info
+}
+
+func (w *wire) retryWithin(most time.Duration) {
+	_ = rawconn.Control(w.raw, func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(most.Milliseconds()))
+	})
 }
 
 // waiting returns how many of the bytes that have been written the peer has not acknowledged.
@@ -116,35 +131,12 @@ func (w *wire) awaitRoom(size int) error {
 	return nil
 }
 
-// room is larger for a frozen socket, which gets no more ACKs, so that what is queued can go into its parcel.
+// room is larger for a frozen socket, which gets no more ACKs, so that what is queued can go into its last mark.
 func (w *wire) room() int {
 	if w.frozen.Load() {
 		return maxFrozen
 	}
 	return maxUnacknowledged
-}
-
-// trim drops from tail what the peer has acknowledged. A write between its two readings makes it drop less.
-func (w *wire) trim() {
-	if len(w.tail) == 0 {
-		return
-	}
-	unwritten := int(w.staged - w.written.Load())
-	_ = rawconn.Control(w.raw, func(fd int) error {
-		waiting, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		if keep := unwritten + waiting; err == nil && keep == 0 {
-			w.tail = nil
-		} else if err == nil && keep < len(w.tail) {
-			w.tail = w.tail[len(w.tail)-keep:]
-		}
-		return err
-	})
-}
-
-// state describes the connection as if all that is staged had been sent, and nothing received past an offset.
-func (w *wire) state(received uint32) tcprepair.State {
-	w.trim()
-	return w.start.At(sip.Sequence{Send: w.start.Next.Send + w.staged, Receive: received}, w.tail).After(time.Since(w.since))
 }
 
 // acknowledgeOnly has the gate drop the socket's resets, and its ACKs for anything past an offset. A dropped bare ACK
@@ -228,22 +220,21 @@ func (w *wire) Read(p []byte) (int, error) {
 		case inner == nil:
 			w.read.Add(uint32(n))
 			w.receipt.note(int(fd), n == len(p), &w.stream.site.t.pauses)
-			w.heard.Store(int64(w.receipt.newest))
-			w.backOff.note(w.stream.site.t, w.receipt.newest)
-		case !errors.Is(inner, unix.EAGAIN):
-		case frozen:
+		case frozen && errors.Is(inner, unix.EAGAIN):
 			inner = errFrozen
-		case !w.hush.over.Load() && !w.stream.writer.registering.Load() && w.unanswered.Swap(false):
-			w.hush.acknowledge(int(fd))
 		}
 	}
 	try := func(fd uintptr) bool {
 		receive(fd)
-		return !errors.Is(inner, unix.EAGAIN)
+		dry := errors.Is(inner, unix.EAGAIN)
+		if dry && !w.hush.over.Load() && !ask(w.stream, (*connection.Machine).Registering) && w.unanswered.Swap(false) {
+			w.hush.acknowledge(int(fd))
+		}
+		return !dry
 	}
 	err := w.raw.Read(try)
 	for !w.frozen.Load() && w.excused(err) {
-		if _ = w.SetReadDeadline(time.Now().Add(watchEvery)); !w.frozen.Load() { // That may have undone freeze's deadline.
+		if _ = w.SetReadDeadline(time.Now().Add(connection.WatchEvery)); !w.frozen.Load() { // That may have undone freeze's deadline.
 			err = w.raw.Read(try)
 		}
 	}
@@ -260,6 +251,7 @@ func (w *wire) Read(p []byte) (int, error) {
 	}
 	w.unanswered.Store(true)
 	w.hush.heard()
+	w.stream.arrived(w.receipt.newest)
 	return n, nil
 }
 
@@ -267,12 +259,13 @@ func (w *wire) Read(p []byte) (int, error) {
 // strangers do not pile up meanwhile.
 func (w *wire) excused(err error) bool {
 	c := w.stream
-	return errors.Is(err, os.ErrDeadlineExceeded) && c.kept.Load() && c.watch.running() && c.site.ctx.Err() == nil && c.site.t.excusesPeers()
+	return errors.Is(err, os.ErrDeadlineExceeded) && c.isOpen() && ask(c, (*connection.Machine).Standing) != connection.Stranger &&
+		c.site.ctx.Err() == nil && c.site.t.excusesPeers()
 }
 
 // Write is for the TLS handshake, whose bytes need no mark.
 func (w *wire) Write(p []byte) (int, error) {
-	w.stage(p)
+	w.handshake = append(w.handshake, p...)
 	return w.send(p)
 }
 

@@ -65,6 +65,11 @@ func (b bridge) Failed(l *leg.Leg, failure routing.Failure, failOver bool) {
 
 func (b bridge) Spares(l *leg.Leg) bool { return b.s.Hunt.passOver(l) }
 
+func (b bridge) TooLarge(l *leg.Leg) {
+	b.s.Hunt.retrySmaller(l)
+	b.s.Hunt.failed(b.s, l, routing.Unavailable, true)
+}
+
 func (b bridge) Redial(l *leg.Leg) {
 	b.s.Hunt.branchOf(l).Restart(b.s.Now)
 	b.s.leave(l)

@@ -229,6 +229,9 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
 		return
 	}
+	if l.LeftUDP() && l.Out.Location != nil {
+		d.retrySmaller(l) // The host may take the trunk's calls only over UDP.
+	}
 	if shed := d.Location.at(l, provisionedLocation(s.Directory, d.caller(s))).shedFor(res.StatusCode); b.Target.Emergency && shed != routing.ShedNothing {
 		b.Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: shed})
 	}

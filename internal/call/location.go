@@ -8,6 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
@@ -108,4 +109,11 @@ func (l *location) shedFor(status int) routing.Shed {
 		return routing.ShedAll
 	}
 	return routing.ShedNothing
+}
+
+// retrySmaller has a leg's host tried over UDP without the location document, if no other host takes the call with it.
+func (d *dialler) retrySmaller(l *leg.Leg) {
+	flow := l.Path.Flow
+	flow.Transport = sip.UDP
+	d.branchOf(l).Defer(hunt.Attempt{Trunk: l.Trunk, Flow: flow, Shed: routing.ShedDocument})
 }

@@ -100,8 +100,10 @@ type end struct {
 	hidden bool
 	// broken is a flow that loses everything.
 	broken sip.Flow
-	// largest, if set, is the size of the largest message that reaches the end.
+	// largest, if set, is the size of the largest datagram that reaches the end.
 	largest int
+	// registeredWith ends the Contact of its REGISTER, but not those of its calls.
+	registeredWith string
 }
 
 // stallLimit is when the transport gives up a silent connection for a packet that has another way.
@@ -253,7 +255,7 @@ func summary(data []byte) string {
 
 func (w *world) connected(flow sip.Flow) *end {
 	for _, e := range w.ends {
-		if e.Flow.Remote.Addr() == flow.Remote.Addr() && (flow.Transport == sip.UDP && !e.hidden || flow == e.Flow || slices.Contains(e.flows, flow) && flow.Local != e.Flow.Local) {
+		if e.Flow.Remote.Addr() == flow.Remote.Addr() && (flow.Transport == sip.UDP && !e.hidden || e.AlsoTCP && flow.Remote == e.Flow.Remote || flow == e.Flow || slices.Contains(e.flows, flow) && flow.Local != e.Flow.Local) {
 			return e
 		}
 	}
@@ -400,7 +402,7 @@ func (w *world) send(h *hosted, packets []call.Message) {
 			if p.Spare && p.Flow.Transport != sip.UDP {
 				w.after(stallLimit, func() { w.feed(h, call.FlowFailed{Flow: p.Flow}) })
 			}
-		case e != nil && e.largest > 0 && len(p.Data) > e.largest:
+		case e != nil && e.largest > 0 && p.Flow.Transport == sip.UDP && len(p.Data) > e.largest:
 			w.note("%s x- %s", e.User, summary(p.Data))
 		case e != nil:
 			w.note("%s <- %s", e.User, summary(p.Data))
@@ -485,7 +487,7 @@ func (w *world) join(h, other *hosted) {
 func (w *world) contacts(phone call.Phone) (contacts []registrar.Contact) {
 	for _, e := range w.ends {
 		if e.caller.Tenant == phone.Tenant && e.caller.Extension == phone.Extension {
-			contacts = append(contacts, registrar.Contact{URI: e.Contact(), Device: e.Flow.Remote.Addr().String(), Flows: e.flows})
+			contacts = append(contacts, registrar.Contact{URI: e.Contact() + e.registeredWith, Device: e.Flow.Remote.Addr().String(), Flows: e.flows})
 		}
 	}
 	return contacts

@@ -28,6 +28,8 @@ type Endpoint struct {
 	Flow sip.Flow
 	// FollowsContact sends requests in a dialog to the server's Contact, and not always along Flow.
 	FollowsContact bool
+	// AlsoTCP says that it takes requests by TCP at its UDP port.
+	AlsoTCP bool
 	// Send gives a message to the network, and After runs f later.
 	Send  func(flow sip.Flow, data []byte)
 	After func(d time.Duration, f func())
@@ -186,7 +188,7 @@ func (e *Endpoint) findServer(match func(*sipgo.Request) bool) *server {
 }
 
 func (e *Endpoint) request(req *sipgo.Request, flow sip.Flow) {
-	if req.Via().Transport != flow.Transport.String() || flow.Transport != e.Flow.Transport {
+	if req.Via().Transport != flow.Transport.String() || flow.Transport != e.Flow.Transport && !e.AlsoTCP {
 		e.fault("%s over %s with a Via for %s", req.Method, flow.Transport, req.Via().Transport)
 	}
 	if req.IsAck() {

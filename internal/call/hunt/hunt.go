@@ -93,7 +93,7 @@ type Branch struct {
 	FellBack bool            `cbor:"9,keyasint,omitempty"`
 	Closed   bool            `cbor:"10,keyasint,omitempty"`
 	Failure  routing.Failure `cbor:"11,keyasint,omitzero"`
-	// Tried are the attempts so far, and Extra those to make before any other.
+	// Tried are the attempts so far, with those that are deferred, and Extra those to make before any other.
 	Tried []Attempt `cbor:"12,keyasint,omitempty"`
 	Extra []Attempt `cbor:"13,keyasint,omitempty"`
 	// LastResort says that the hosts which seem to be down are being tried, since no other is left.
@@ -148,6 +148,15 @@ func (b *Branch) Postpone(now time.Time, wait time.Duration) time.Duration {
 // Retry has an attempt made once more, before any other.
 func (b *Branch) Retry(attempt Attempt) { b.Extra = slices.Insert(b.Extra, 0, attempt) }
 
+// Defer has an attempt that sheds something made as the first of the last resorts.
+func (b *Branch) Defer(attempt Attempt) {
+	if b.LastResort {
+		b.Retry(attempt)
+	} else {
+		b.Tried = append(b.Tried, attempt)
+	}
+}
+
 // Forget has a host tried once more as a last resort, since the attempt left from an address that it may not have known.
 func (b *Branch) Forget(trunk string, flow sip.Flow) {
 	b.Tried = slices.DeleteFunc(b.Tried, func(a Attempt) bool { return a.Trunk == trunk && a.Flow.Remote == flow.Remote })
@@ -175,6 +184,7 @@ func (b *Branch) takeLastResort(w World) {
 		return
 	}
 	b.movedBy = cmp.Or(b.movedBy, w.Now.Add(moveTime))
+	b.Extra = slices.DeleteFunc(slices.Clone(b.Tried), func(a Attempt) bool { return a.Shed == routing.ShedNothing })
 	for _, trunk := range b.Target.Trunks {
 		flows, moving := w.Legs.AllFlows(trunk)
 		if moving && w.Now.Before(b.movedBy) {

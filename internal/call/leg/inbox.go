@@ -35,6 +35,10 @@ type Inbox struct{ Side }
 
 // Take reports whether a message that the leg Claims was for its present dialog, or for one that replaces that.
 func (s Inbox) Take(e Received) bool {
+	if s.answersSizeProbe(e.Message) {
+		s.Out.oversize.probeAnswered(e.Message.CSeq().SeqNo)
+		return true
+	}
 	if e.Flow == s.Path.Flow {
 		s.Path.Guessed = false
 	}

@@ -151,7 +151,8 @@ func Tags(m sipgo.Message) (ours, theirs string) {
 func (l *Leg) Claims(m sipgo.Message) bool {
 	if id := m.CallID().Value(); l.CallID != id {
 		callback := l.Replacement.Callback
-		return l.Out.replacing() && l.Out.Fresh.CallID == id || callback != "" && l.State == Up && callback == CallbackIn(m) || l.Queue.probedBy(m)
+		return l.Out.replacing() && l.Out.Fresh.CallID == id || callback != "" && l.State == Up && callback == CallbackIn(m) ||
+			l.Queue.probedBy(m) || l.answersSizeProbe(m)
 	}
 	ours, theirs := Tags(m)
 	return l.LocalTag == ours || ours == "" && !l.Ours && l.RemoteTag == theirs

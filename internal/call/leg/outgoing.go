@@ -71,7 +71,8 @@ type Outgoing struct {
 	// Early is what has been negotiated in its early dialogs, beyond their present sessions.
 	Early early `cbor:"40,keyasint,omitzero"`
 	// quiet counts the calls of CountQuiet since the end's last sign of life.
-	quiet int
+	quiet    int
+	oversize oversize
 }
 
 func (o *Outgoing) first() bool     { return o != nil && o.URI != "" }
@@ -166,7 +167,9 @@ func (o *Outgoing) startInTurn(s Side) {
 	o.Next, o.Interval, o.Expires = turn, o.Interval/2, turn.Add(txn.Timeout)
 }
 
-func (o *Outgoing) send(s Side) {
+func (o *Outgoing) send(s Side) { s.wire().sendCopy(o.dialog(s.Leg), o.request(s)) }
+
+func (o *Outgoing) request(s Side) dialog.Request {
 	supported := "timer, replaces"
 	if o.first() && o.Offer.Known() {
 		supported += ", 100rel"
@@ -177,7 +180,7 @@ func (o *Outgoing) send(s Side) {
 		// ringing (RFC 3261 §8.2.2.3), and takes the original for a copy if that is still on its way.
 		fields = fields.With("Require", "x-cancelled")
 	}
-	s.wire().sendCopy(o.dialog(s.Leg), dialog.Request{Method: sipgo.INVITE, Seq: o.Seq, MaxForwards: o.Hops, Content: o.content(s.Leg, fields)})
+	return dialog.Request{Method: sipgo.INVITE, Seq: o.Seq, MaxForwards: o.Hops, Content: o.content(s.Leg, fields)}
 }
 
 func (o *Outgoing) content(l *Leg, fields txn.Fields) txn.Content {
@@ -209,6 +212,9 @@ func (o *Outgoing) forget(l *Leg) {
 // response takes any response to any INVITE of ours, even to an earlier owner's.
 func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
 	seq, tag := res.CSeq().SeqNo, res.To().Params.GetOr("tag", "")
+	if o != nil && o.Matches(res) && !o.oversize.takes(s, res, flow) {
+		return
+	}
 	if res.StatusCode >= 300 {
 		d := o.dialog(s.Leg)
 		d.CallID, d.RemoteTag = res.CallID().Value(), tag
@@ -377,6 +383,9 @@ func (o *Outgoing) tick(s Side) {
 		return
 	}
 	action := o.Tick(s.Now)
+	if s.Calling() && o.Location != nil && (action == txn.Resend && o.oversize.blamed() && s.datagrams() || action == txn.TimedOut && o.oversize.copies > 0) {
+		s.Call.TooLarge(s.Leg)
+	}
 	if overdue := txn.Expired(&o.GiveUp, s.Now); s.Calling() && (action == txn.TimedOut || overdue && !s.Call.Spares(s.Leg)) {
 		noResponse(s)
 	}
@@ -386,6 +395,7 @@ func (o *Outgoing) tick(s Side) {
 			o.Interval, o.Next = silentCopies, s.Now.Add(silentCopies)
 		}
 		o.send(s)
+		o.oversize.copied(s, o)
 		s.Route().check()
 	case txn.TimedOut:
 		if o.Phase >= Cancelled && s.IsPhone() && s.Path.Retry() {

@@ -35,6 +35,8 @@ type Call interface {
 	Redial(l *Leg)
 	// Spares reports whether a leg that has had no response by its GiveUp is to go on all the same.
 	Spares(l *Leg) bool
+	// TooLarge says that our INVITE does not reach the host, and that one without its location document may.
+	TooLarge(l *Leg)
 
 	// CallerAnswered says that the caller is being given its 200.
 	CallerAnswered()

@@ -53,7 +53,8 @@ func (r report) syncTime() time.Duration {
 	return r.Sync
 }
 
-// paceWithout measures the voters among some seats, but for one. With no seats it measures every member that answers.
+// paceWithout measures the voters among some seats, but for one if the others are a majority.
+// With no seats it measures every member that answers.
 func (m *supervisor) paceWithout(seats []seat, without raftID) (p pace) {
 	all := voters(seats)
 	counts := func(r report) bool {
@@ -64,6 +65,9 @@ func (m *supervisor) paceWithout(seats []seat, without raftID) (p pace) {
 		if counts(heard.report) && time.Since(heard.at) < recently {
 			syncs, p.trip = append(syncs, heard.syncTime()), max(p.trip, m.peers.trip(heard.Member))
 		}
+	}
+	if without != 0 && len(syncs) < store.Majority(len(all)) {
+		return m.paceWithout(seats, 0)
 	}
 	if slices.Sort(syncs); len(syncs) > 0 {
 		p.sync = syncs[min(len(syncs), store.Majority(max(len(all), len(syncs))))-1]

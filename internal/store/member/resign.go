@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/store"
 )
 
 // A leader resigns when its disk is this slow, and several times slower than a majority's, for a while.
@@ -57,8 +56,7 @@ func (m *supervisor) resignIfSlow(ctx context.Context, r server) {
 
 func (m *supervisor) leadsSlowly(r server) bool {
 	own := time.Duration(m.health.sync.Load())
-	// If the others are no majority, every write waits for this disk whoever leads.
-	if !leads(r) || own < slowSync || len(m.liveFollowers(r)) < store.Majority(len(voters(r.seats()))) {
+	if !leads(r) || own < slowSync {
 		return false
 	}
 	others := m.paceWithout(r.seats(), r.id()).sync

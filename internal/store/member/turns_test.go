@@ -127,3 +127,32 @@ func TestTheFirstElectionSucceedsHoweverFarOrSlowTheMembersAre(t *testing.T) {
 		})
 	}
 }
+
+func TestThePaceIsThatOfTheQuickestMajorityThatAnswers(t *testing.T) {
+	const quick, slow = time.Millisecond, 2 * time.Second
+	for name, c := range map[string]struct {
+		others  []report // Of members 2 and 3. Member 1 is quick.
+		without raftID
+		want    time.Duration
+	}{
+		"one is slow":               {[]report{{Sync: slow}, {Sync: quick}}, 0, quick},
+		"two are":                   {[]report{{Sync: slow}, {Sync: slow}}, 0, slow},
+		"two have just turned so":   {[]report{{Sync: quick, Stall: slow}, {Sync: quick, LastSync: slow}}, 0, slow},
+		"two have had a hiccup":     {[]report{{Sync: quick, Stall: 50 * quick}, {Sync: quick, LastSync: 50 * quick}}, 0, quick},
+		"a slow leader is spare":    {[]report{{Sync: slow}, {Sync: quick}}, 2, quick},
+		"every write needs it":      {[]report{{Sync: slow}}, 2, slow},
+		"a quick leader is the one": {[]report{{Sync: quick}, {Sync: slow}}, 2, slow},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &supervisor{site: &site{self: machine(1)}, peers: newPeers()}
+			m.health.sync.Store(int64(quick))
+			for i, other := range c.others {
+				other.Member = machine(i + 2)
+				m.peers.note(other, report{})
+			}
+			if p := m.paceWithout(stopped(1, 1, 2, 3).Seats, c.without); p.sync != c.want || p.timeout() < p.election() {
+				t.Errorf("%s: a sync counts as %v, and Raft waits %v", name, p.sync, p.timeout())
+			}
+		})
+	}
+}

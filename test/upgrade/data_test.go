@@ -1,0 +1,118 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/base/nettest"
+)
+
+// use provisions the cluster, and has phones register and make calls.
+func (c *cluster) use(b build) {
+	layout := "shares: [127.78.0.0/16]\nservers:\n"
+	for _, node := range c.files.Nodes[:3] {
+		layout += fmt.Sprintf("  - {name: %s, addresses: [%s]}\n", node.Name, node.Addresses.Own[0])
+	}
+	c.write("layout.yaml", layout)
+	scenario, err := os.ReadFile("testdata/use.yaml")
+	nettest.Must(c, err)
+	c.write("use.yaml", string(scenario))
+	c.write("directory.yaml", c.run(current, "lab provision use.yaml --layout layout.yaml", 0, ""))
+	c.run(b, "apply directory.yaml --dir .", 0, "")
+	c.run(current, "lab share use.yaml --layout layout.yaml --share 0 --log share.log --start "+time.Now().Add(3*time.Second).Format(time.RFC3339Nano), 0, "")
+	c.await("every call has ended", func() bool { return c.run(b, "calls --json --dir .", 0, "") == "" })
+}
+
+var provisioning = []string{"list tenants", "list phones", "list groups", "list numbers", "list trunks", "list routes"}
+
+// holdings has what each of some commands lists.
+type holdings map[string][]any
+
+func (c *cluster) holdings(b build, commands ...string) holdings {
+	all := holdings{}
+	for _, command := range commands {
+		for lines := json.NewDecoder(strings.NewReader(c.run(b, command+" --json --dir .", 0, "{"))); lines.More(); {
+			var line map[string]any
+			nettest.Must(c, lines.Decode(&line))
+			delete(line, "node") // A registration's address may have moved.
+			all[command] = append(all[command], line)
+		}
+	}
+	return all
+}
+
+// covers reports whether a value has every field of an older one, unchanged.
+func covers(now, old any) bool {
+	switch old := old.(type) {
+	case map[string]any:
+		fields, _ := now.(map[string]any)
+		for name, value := range old {
+			if !covers(fields[name], value) {
+				return false
+			}
+		}
+		return true
+	case []any:
+		items, _ := now.([]any)
+		return slices.EqualFunc(items, old, covers)
+	}
+	return reflect.DeepEqual(now, old)
+}
+
+func (c *cluster) expect(when string, old holdings, commands ...string) {
+	c.Helper()
+	for command, now := range c.holdings(current, commands...) {
+		if len(now) != len(old[command]) {
+			c.Errorf("%s, `%s` has %d lines and not %d", when, command, len(now), len(old[command]))
+		}
+		for _, want := range old[command] {
+			if !slices.ContainsFunc(now, func(got any) bool { return covers(got, want) }) {
+				c.Errorf("%s, `%s` lacks %v", when, command, want)
+			}
+		}
+	}
+}
+
+func opensWhole(t *testing.T, release build) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	backedUp := append(slices.Clone(provisioning), "records")
+	stored := append(slices.Clone(backedUp), "registrations")
+	c := found(t, release)
+	c.use(release)
+	held := c.holdings(release, stored...)
+	c.run(release, "backup saved --dir .", 0, "")
+	c.kill(c.all()...)
+
+	salvaged := found(t, current, "--net", "127.79.0.0/16")
+	salvaged.run(current, "status --dir .", 0, "level 1")
+	for _, name := range c.all() {
+		salvaged.run(current, "restore --records-only --dir . "+filepath.Join(c.files.DataDir(name), "records.db"), 0, "")
+	}
+	salvaged.expect("from the archives", held, "records")
+	salvaged.kill(salvaged.all()...)
+
+	restored := found(t, current, "--net", "127.80.0.0/16")
+	restored.run(current, "restore --dir . "+filepath.Join(c.files.Dir, "saved"), 0, "")
+	restored.expect("from the backup", held, backedUp...)
+	restored.kill(restored.all()...)
+
+	c.restart(current, c.all()...)
+	c.expect("after the upgrade", held, stored...)
+	c.run(current, "status --dir .", 0, "level 0")
+	c.run(current, "upgrade finish --dir .", 0, "level 1")
+	c.restart(current, c.all()...)
+	c.expect("at the new level", held, stored...)
+}
+
+func TestWhatTheFirstReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, first) }
+func TestWhatTheSecondReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, second) }
+func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) { opensWhole(t, previous) }

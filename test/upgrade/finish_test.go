@@ -1,0 +1,93 @@
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
+)
+
+const finish = "upgrade finish --dir ."
+
+func (c *cluster) expectShutOut(name ident.NodeName) {
+	c.Helper()
+	c.await(string(name)+" has ended", c.nodes[name].ended)
+	if log := c.log(name); c.nodes[name].ProcessState.Success() || !strings.Contains(log, "install the newer Stayline") {
+		c.Fatalf("%s ended with %v, and does not say what to do:\n%s", name, c.nodes[name].ProcessState, log)
+	}
+}
+
+func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	fresh := found(t, current, "--net", "127.79.0.0/16")
+	fresh.run(current, "backup saved --dir .", 0, "")
+	fresh.kill(fresh.all()...)
+	restore := "restore --dir . " + filepath.Join(fresh.files.Dir, "saved")
+
+	c := found(t, previous, "--servers", "4")
+	c.run(current, finish, 1, "upgrade every node")
+	c.run(previous, restore, 2, "backup format 2")
+	c.restart(current, "s1")
+	c.restart(current, "s2")
+	c.run(current, finish, 1, "upgrade")
+	c.restart(current, "s3")
+	c.run(current, finish, 1, "s4 runs a release")
+	c.run(current, restore, 1, "stayline upgrade finish")
+
+	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGSTOP))
+	c.run(current, finish, 1, "s4 does not answer")
+	c.await("s4 is fenced", func() bool { return strings.Contains(c.log("s3"), `"server":"s4"`) })
+	c.run(current, "members remove s4 --dir .", 0, "")
+	c.run(current, "status --dir .", 0, "level 0")
+	for range 2 {
+		c.run(current, finish, 0, "level 1")
+	}
+	c.run(current, restore, 0, "")
+
+	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGCONT))
+	c.expectShutOut("s4")
+	c.launch(previous, "s4")
+	c.expectShutOut("s4")
+	c.restart(current, "s4")
+}
+
+func TestOldMembersAreShutOutAndHarmNothing(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	c := found(t, previous)
+	disk, image := c.files.DataDir("s3"), filepath.Join(c.files.Dir, "image")
+	c.kill("s3")
+	nettest.Must(t, os.CopyFS(image, os.DirFS(disk)))
+	c.restart(current, c.all()...)
+	c.run(current, finish, 0, "level 1")
+	c.use(current)
+	held := c.holdings(current, "records", "registrations")
+
+	for _, change := range []func(){
+		func() {},
+		func() { nettest.Must(t, os.RemoveAll(disk)); nettest.Must(t, os.Rename(image, disk)) },
+		func() { nettest.Must(t, os.RemoveAll(disk)) },
+	} {
+		c.kill("s3")
+		change()
+		c.launch(previous, "s3")
+		c.expectShutOut("s3")
+		c.restart(current, "s3")
+	}
+
+	// Once one has ended, the others may wait for a majority.
+	c.launch(previous, c.all()...)
+	ended := func(name ident.NodeName) bool { return c.nodes[name].ended() }
+	c.await("a node has ended", func() bool { return slices.ContainsFunc(c.all(), ended) })
+	c.expectShutOut(c.all()[slices.IndexFunc(c.all(), ended)])
+	c.restart(current, c.all()...)
+	c.expect("after a roll-back of every node", held, "records", "registrations")
+}

@@ -25,7 +25,9 @@ func init() {
 	listCommand(root, "calls", "List live calls", "/v1/calls?all=true", []string{"tenant", "node", "q"},
 		"ID TENANT FROM TO STATE AGE OWNER EPOCH", func(c api.Call) []any {
 			state := "ringing"
-			if c.Answered {
+			if c.Stranded {
+				state = "stranded"
+			} else if c.Answered {
 				state = "answered"
 			}
 			return []any{c.ID, c.Tenant, c.From, c.To, state, time.Since(c.StartedAt).Round(time.Second), c.Owner, c.Epoch}

@@ -1,6 +1,8 @@
 package call
 
 import (
+	"slices"
+
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
@@ -28,8 +30,20 @@ func (c *call) othersSummaries() (all []cluster.CallSummary) {
 			}
 		}
 		if takesPart {
+			summary.Parties = c.otherParties(summary)
 			all = append(all, summary)
 		}
 	}
 	return all
+}
+
+// otherParties lists who is in the call for a summary's tenant, besides the two that it names.
+func (c *call) otherParties(summary cluster.CallSummary) (parties []string) {
+	for _, l := range c.Legs {
+		party := l.Party.String()
+		if l.Party.Tenant == summary.Tenant && l.State != leg.Clearing && party != "" && party != summary.From && party != summary.To && !slices.Contains(parties, party) {
+			parties = append(parties, party)
+		}
+	}
+	return parties
 }

@@ -20,18 +20,19 @@ type callsInput struct {
 	Tenant string `query:"tenant"`
 	Node   string `query:"node" doc:"The owner."`
 	All    bool   `query:"all" doc:"Answer with one page that shows one moment, so that a call which changes owner is neither missed nor repeated."`
-	Search search `query:"q" doc:"Part of the id, the SIP Call-ID, the tenant or either party."`
+	Search search `query:"q" doc:"Part of any party. Unless it is a number, also part of the id, the SIP Call-ID or the tenant."`
 }
 
 type callInput struct {
 	ID ident.CallID `path:"id"`
 }
 
-func callOf(view *cluster.View, owned cluster.Owned) api.Call {
+func callOf(view *cluster.View, working map[ident.Incarnation]bool, owned cluster.Owned) api.Call {
 	summary := owned.Summary
 	return api.Call{
 		ID: owned.ID, Tenant: summary.Tenant, Owner: view.Servers[owned.Owner].Name, Epoch: owned.Epoch, From: summary.From,
 		To: summary.To, SIPCallID: summary.SIPCallID, StartedAt: summary.StartedAt.UTC(), Answered: summary.Answered,
+		Parties: summary.Parties, Stranded: !working[owned.Owner],
 	}
 }
 
@@ -66,11 +67,12 @@ func (s *callsAPI) listCalls(ctx context.Context, in *callsInput) (api.Page[api.
 	if err != nil {
 		return api.Page[api.Call]{}, err
 	}
+	working := s.peers.working(ctx, view)
 	pick := func(owned cluster.Owned) (api.Call, bool) {
 		owned, live := liveFor(owned, tenant, since)
-		call := callOf(view, owned)
+		call := callOf(view, working, owned)
 		return call, live && (in.Node == "" || string(call.Owner) == in.Node) &&
-			in.Search.in(string(call.ID), call.SIPCallID, call.Tenant, call.From, call.To)
+			(in.Search.inSummary(owned.Summary) || in.Search.inLabels(string(call.ID)))
 	}
 	return s.scanCalls(ctx, in, pick)
 }
@@ -140,7 +142,8 @@ func (s *callsAPI) owned(ctx context.Context, id ident.CallID) (cluster.Owned, e
 
 func (s *callsAPI) getCall(ctx context.Context, in *callInput) (api.Call, error) {
 	owned, err := s.owned(ctx, in.ID)
-	return callOf(s.View(), owned), err
+	view := s.View()
+	return callOf(view, s.peers.working(ctx, view), owned), err
 }
 
 // hangUp follows the call if it changes hands meanwhile.

@@ -52,11 +52,12 @@ type testNode struct {
 	capture      capture.Recorder
 	hungUp       chan ident.CallID
 	learning     atomic.Bool
+	unleased     atomic.Bool
 	troubles     trouble.Board
 }
 
 func (n *testNode) HangUp(_ context.Context, id ident.CallID) bool { n.hungUp <- id; return true }
-func (*testNode) Serving() bool                                    { return true }
+func (n *testNode) Serving() bool                                  { return !n.unleased.Load() }
 func (n *testNode) admin() string                                  { return n.Endpoint.For(ident.Admin).String() }
 
 func (n *testNode) waiting() string { return map[bool]string{true: "catching up"}[n.learning.Load()] }

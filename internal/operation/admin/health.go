@@ -39,6 +39,7 @@ type selfAPI struct {
 	LacksRecords func() string
 	Local        Local
 	Lease        func() time.Duration
+	peers        *peers
 	upgrade      *upgradeAPI
 	startedAt    time.Time
 }

@@ -31,6 +31,10 @@ func (s *historyAPI) takeovers(ctx context.Context, in *Paging) (api.Page[cluste
 	return scanStore(ctx, s.Store, cluster.TakeoverPrefix, *in, func(t cluster.Takeover) (cluster.Takeover, bool) { return t, true })
 }
 
+func (s *historyAPI) outages(ctx context.Context, in *Paging) (api.Page[cluster.Outage], error) {
+	return scanStore(ctx, s.Store, cluster.OutagePrefix, *in, func(o cluster.Outage) (cluster.Outage, bool) { return o, true })
+}
+
 const (
 	// pollChangesEvery is how late a call's change may be streamed.
 	pollChangesEvery = 5 * time.Millisecond

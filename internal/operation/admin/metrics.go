@@ -21,7 +21,7 @@ var (
 	addresses     = prometheus.NewDesc("stayline_addresses", "Service addresses that this server holds.", nil, nil)
 	registrations = prometheus.NewDesc("stayline_registrations", "Registrations at this server's addresses.", nil, nil)
 	troubled      = prometheus.NewDesc("stayline_trouble", "1 for each trouble that this node has had in the last minute.", []string{"kind"}, nil)
-	trunkUp       = prometheus.NewDesc("stayline_trunk_up", "1 while the trunk works. Every node reports every trunk.", []string{"trunk"}, nil)
+	trunkUp       = prometheus.NewDesc("stayline_trunk_up", "1 while the trunk works. Every node reports every trunk whose state it knows.", []string{"trunk"}, nil)
 )
 
 func metrics(s *selfAPI) http.Handler {
@@ -52,8 +52,10 @@ func (s stateCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(troubled, 1, t.Kind)
 	}
 	view := s.View()
-	for _, trunk := range trunkStates(s.Provisioning.Current(), view) {
-		gauge(trunkUp, flag[trunk.State != "down"], trunk.Name)
+	for _, trunk := range trunkStates(s.Provisioning.Current(), view, unreachable == nil, s.peers.working(ctx, view)) {
+		if trunk.State != "unknown" {
+			gauge(trunkUp, flag[trunk.State != "down"], trunk.Name)
+		}
 	}
 	if s.Local == nil {
 		return

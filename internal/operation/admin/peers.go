@@ -9,13 +9,15 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 // peers is the way to the other nodes.
 type peers struct {
-	Store store.Client
-	View  func() *cluster.View
-	nodes *api.Client // Reaches each, through At.
+	Store  store.Client
+	Ledger replica.Log
+	View   func() *cluster.View
+	nodes  *api.Client // Reaches each, through At.
 }
 
 func (s *peers) at(endpoint ident.Endpoint) *api.Client {

@@ -118,13 +118,6 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 }
 
 // inRecord looks at every party. A tenant's record has been narrowed already, so its search tells it nothing of another.
-func (q search) inRecord(r *records.Record) bool {
-	return q.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To) ||
-		slices.ContainsFunc(r.Legs, func(leg records.Leg) bool { return q.in(leg.Party, leg.SIPCallID) }) ||
-		slices.ContainsFunc(r.Transfers, func(t records.Transfer) bool { return q.in(t.By, t.To) }) ||
-		slices.ContainsFunc(r.Reached, func(at records.Reached) bool { return q.in(at.Tenant, at.From, at.FromName, at.To) })
-}
-
 func (s *recordsAPI) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
 	query, err := s.selection(ctx, in.RecordRange)
 	if err != nil {

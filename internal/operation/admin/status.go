@@ -27,7 +27,7 @@ import (
 const (
 	// storePatience outlasts an election.
 	storePatience = 1500 * time.Millisecond
-	// A live server that is slow to answer is still known to be alive, by its lease, so it is given less time.
+	// A live server that is slow to answer is still known to be alive, by its heartbeat, so it is given less time.
 	serverPatience = 300 * time.Millisecond
 	memberPatience = time.Second
 )
@@ -90,7 +90,7 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 			view.Members.List = append(view.Members.List, cluster.Member(founder))
 		}
 	}
-	status := api.Status{Nodes: roster(view), Trunks: trunkStates(s.Provisioning.Current(), view), Removed: view.AllGone(), Level: view.Level}
+	status := api.Status{Nodes: roster(view), Removed: view.AllGone(), Level: view.Level}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -102,27 +102,38 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 		status.Majority, status.Position = err == nil, held.at
 	})
 	asking.Go(func() { leader = s.Leader(ctx) })
-	refused := make([]bool, len(status.Nodes))
-	for i := range status.Nodes {
+	refused, beats := make([]bool, len(status.Nodes)), make([]bool, len(status.Nodes))
+	for i, node := range status.Nodes {
+		asking.Go(func() { beats[i] = node.Incarnation != 0 && s.peers.beats(ctx, node.Incarnation) })
 		asking.Go(func() { refused[i] = errors.Is(s.ask(ctx, &status.Nodes[i]), syscall.ECONNREFUSED) })
 	}
 	asking.Wait()
+	working := map[ident.Incarnation]bool{}
 	for i := range status.Nodes {
 		node := &status.Nodes[i]
-		node.Alive = node.Self != nil || status.Majority && node.Incarnation != 0 && !refused[i]
+		node.Alive = node.Self != nil || status.Majority && beats[i] && !refused[i]
 		node.StoreLeader = node.Name == leader && status.Majority
 		node.Calls = held.calls[node.Name]
-		node.State = stateOf(*node)
+		if node.State = stateOf(*node); works(*node) {
+			working[node.Incarnation] = true
+		}
 		for _, ip := range node.Addresses {
 			node.Registrations += held.registrations[ip]
 		}
 	}
+	status.Trunks = trunkStates(s.Provisioning.Current(), view, status.Majority, working)
 	status.Troubles = troublesOf(status.Nodes)
 	status.Warnings = append(warningsOf(status), troubleWarnings(status)...)
 	return status, nil
 }
 
-func trunkStates(snapshot *directory.Snapshot, view *cluster.View) []api.TrunkState {
+// works reports whether a node is a server that can carry calls.
+func works(node api.Node) bool {
+	return node.Alive && node.Incarnation != 0 && (node.Self == nil || node.Self.Serving)
+}
+
+// trunkStates passes on what a trunk's owner has stored only while that owner works.
+func trunkStates(snapshot *directory.Snapshot, view *cluster.View, majority bool, working map[ident.Incarnation]bool) []api.TrunkState {
 	states := []api.TrunkState{}
 	for _, provisioned := range snapshot.Trunks() {
 		trunk := view.Trunks[provisioned.Name]
@@ -131,6 +142,12 @@ func trunkStates(snapshot *directory.Snapshot, view *cluster.View) []api.TrunkSt
 			Address: trunk.IP, Owner: view.Servers[trunk.Owner].Name, Epoch: trunk.Epoch,
 		}
 		switch {
+		case !majority:
+			state.State, state.Problem = "unknown", "the store has no majority"
+		case len(working) == 0:
+			state.Problem = "no server works"
+		case trunk.Owner != 0 && !working[trunk.Owner] && trunk.Problem == "":
+			state.State, state.Problem = "unknown", "its server does not work"
 		case trunk.Registered:
 			state.State = "registered"
 		case !provisioned.Register && trunk.Problem == "" && len(trunk.Hosts) > 0:
@@ -147,6 +164,9 @@ func trunkStates(snapshot *directory.Snapshot, view *cluster.View) []api.TrunkSt
 func warningsOf(s api.Status) (warnings []string) {
 	if !s.Majority {
 		warnings = append(warnings, "The store has no majority: no call flows, and the figures are missing or stale.")
+	}
+	if s.Majority && !slices.ContainsFunc(s.Nodes, works) {
+		warnings = append(warnings, "No server works: no call has audio, and none can be made.")
 	}
 	if !slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return !s.Majority || n.Self == nil || n.Self.HighestLevel <= s.Level }) {
 		warnings = append(warnings, "Every node is upgraded. Once you will not roll back, run `stayline upgrade finish`: what is new in this release waits for it.")

@@ -16,6 +16,7 @@ const keptOutages = 16
 
 // Resume tells each call of an outage that has just ended, before anything that happened in it.
 func (o *Owner) Resume(since time.Time) {
+	o.accountFor(since)
 	outage := call.Resumed{Since: since, Until: o.Now()}
 	if outage.Until.Sub(since) >= txn.T1 {
 		o.outages = append(o.outages[max(0, len(o.outages)-keptOutages+1):], outage)

@@ -114,7 +114,7 @@ func (t *Takeover) NoteFences() {
 func (t *Takeover) writeAccount(l *loss) {
 	account := l.account
 	// Grantors that have restarted, as after an outage, do not know when it stopped. Its heartbeat does, but less exactly.
-	if idle := account.ReportedAt.Sub(l.lastAlive); account.Calls > 0 && !l.lastAlive.IsZero() && idle > account.Unheard+callstore.HeartbeatEvery {
+	if idle := account.ReportedAt.Sub(l.lastAlive); !l.lastAlive.IsZero() && idle > account.Unheard+callstore.HeartbeatEvery {
 		account.Unheard = idle
 	}
 	if taken := account.Calls + account.Addresses; taken > 0 && taken != l.accounted {

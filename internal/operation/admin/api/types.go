@@ -28,6 +28,12 @@ type Status struct {
 	Warnings []string  `json:"warnings,omitempty"`
 }
 
+// Service is what a tenant may know of the cluster's state.
+type Service struct {
+	Majority bool `json:"majority" doc:"The answering node reaches a majority of the store."`
+	Serving  bool `json:"serving" doc:"A server is known to work."`
+}
+
 // Node is one process of the cluster.
 type Node struct {
 	Name          ident.NodeName `json:"name"`
@@ -83,6 +89,8 @@ type Call struct {
 	SIPCallID string         `json:"sip_call_id"`
 	StartedAt time.Time      `json:"started_at"`
 	Answered  bool           `json:"answered"`
+	Parties   []string       `json:"parties,omitempty" doc:"Who is in the call besides from and to, such as the phone that has answered for a number."`
+	Stranded  bool           `json:"stranded" doc:"Its owner gives no sign of work and no server has taken it over, so it has no audio and may be over."`
 }
 
 // Trace is a call's story. One of Call and Record is set.
@@ -141,7 +149,7 @@ type Registration struct {
 type TrunkState struct {
 	Name    string         `json:"name"`
 	Host    string         `json:"host"`
-	State   string         `json:"state" enum:"registered,up,unknown,down" doc:"A trunk is unknown if it does not register and no host has ever answered a probe."`
+	State   string         `json:"state" enum:"registered,up,unknown,down" doc:"A trunk is unknown if it does not register and no host has ever answered a probe, while it passes to another server, and without a majority."`
 	Problem string         `json:"problem,omitempty"`
 	Address netip.Addr     `json:"address,omitzero" doc:"The service address that it is pinned to."`
 	Owner   ident.NodeName `json:"owner,omitempty"`

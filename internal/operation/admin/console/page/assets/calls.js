@@ -4,7 +4,7 @@ import { button, confirmed, dateTime, element, fillTable, find, pill } from "./d
 
 /**
  * @typedef {{id: string, tenant: string, from: string, to: string}} Parties
- * @typedef {Parties & {owner: string, epoch: number, answered: boolean, started_at: string}} Call
+ * @typedef {Parties & {owner: string, epoch: number, answered: boolean, stranded: boolean, parties?: string[], started_at: string}} Call
  * @typedef {Parties & {from_name: string, ended_at: string, billable_ms: number, doubt_ms: number, cause: string, takeovers: number}} CallRecord
  * @typedef {{party: string, trunk: string, billable_ms: number, doubt_ms: number, packets: number, lost_packets: number, jitter_ms: number,
  *   reported?: {lost_packets: number, round_trip_ms?: number}}} Leg
@@ -67,8 +67,9 @@ export async function showCalls(session) {
   const nothing = next ? "Nothing so far." : filter.q ? "No call matches." : "No calls.";
   if (live) {
     fillTable(find("#calls"), ["Call", "Tenant", "From", "To", "State", "Length", "Owner", "Epoch", ""], page.items.map((/** @type {Call} */ call) => [
-      idOf(call, session), call.tenant, call.from, call.to, pill(call.answered ? "answered" : "ringing"),
-      minutes(Date.now() - Date.parse(call.started_at)), call.owner, String(call.epoch),
+      idOf(call, session), call.tenant, call.from, element("span", "", call.to, element("bdi", "faint", call.parties ? ` → ${call.parties.join(", ")}` : "")),
+      pill(call.stranded ? "stranded" : call.answered ? "answered" : "ringing"),
+      call.stranded ? "unknown" : minutes(Date.now() - Date.parse(call.started_at)), call.owner, String(call.epoch),
       session.grant.read_only ? "" : button("Hang up", () => hangUp(call, session)),
     ]), nothing);
   } else {

@@ -5,9 +5,9 @@ import { bar, button, confirmed, count, element, fillTable, find, pill, update }
 /**
  * @typedef {{name: string, state: string, alive: boolean, server: boolean, member: boolean, store_leader: boolean,
  *   incarnation?: number, steady: boolean, calls: number, registrations: number, addresses: string[],
- *   inherited?: string[], self?: {lease_ms: number, build: string}}} ClusterNode
+ *   inherited?: string[], self?: {lease_ms: number, build: string, serving: boolean, waiting?: string}}} ClusterNode
  * @typedef {{name: string, host: string, state: string, problem?: string, address?: string, owner?: string, epoch: number}} Trunk
- * @typedef {{nodes: ClusterNode[], trunks: Trunk[], majority: boolean, warnings?: string[]}} Status
+ * @typedef {{nodes: ClusterNode[], trunks: Trunk[], majority: boolean, level: number, troubles?: unknown[], warnings?: string[]}} Status
  * @typedef {import("./api.js").Session} Session
  */
 
@@ -19,17 +19,21 @@ export const notKnown = "Not known while the store has no majority.";
  */
 export function showCluster(status, session) {
   const { nodes, trunks, majority } = status;
-  const down = nodes.filter((node) => !node.alive).map((node) => node.name);
-  const [tone, health] = !majority ? ["bad", "No majority"] : down.length ? ["warn", `Down: ${down.join(", ")}`] : ["good", "All nodes up"];
-  showHealth(tone, health);
+  showHealth(...healthOf(status));
 
   const servers = nodes.filter((node) => node.server);
-  const total = (/** @type {"calls" | "registrations"} */ field) => (majority ? count(nodes.reduce((sum, node) => sum + node[field], 0)) : "unknown");
+  const total = (/** @type {"calls" | "registrations"} */ field) => {
+    const sum = (/** @type {boolean} */ working) => servers.reduce((n, node) => n + (works(node) === working ? node[field] : 0), 0);
+    return majority ? element("span", "", count(sum(true)), element("small", "bad", sum(false) ? ` and ${count(sum(false))} stranded` : "")) : "unknown";
+  };
+  const trunksIn = (/** @type {string[]} */ ...states) => trunks.filter((trunk) => states.includes(trunk.state)).length;
   const totals = {
     "Live calls": total("calls"),
     Registrations: total("registrations"),
     "Servers serving": `${servers.filter((node) => node.state === "serving").length} of ${servers.length}`,
-    "Trunks working": majority ? `${trunks.filter((trunk) => trunk.state !== "down").length} of ${trunks.length}` : "unknown",
+    "Trunks working": majority
+      ? element("span", "", `${trunksIn("registered", "up")} of ${trunks.length}`, element("small", "warn", trunksIn("unknown") ? ` and ${trunksIn("unknown")} unknown` : ""))
+      : "unknown",
   };
   update(find("#totals"), Object.entries(totals).map(([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value))));
 
@@ -52,6 +56,24 @@ export function showCluster(status, session) {
     element("strong", "", trunk.name), pill(trunk.state), element("span", "mono", trunk.host), element("span", "mono", trunk.address ?? ""),
     trunk.owner ?? "", String(trunk.epoch), element("span", "bad", trunk.problem ?? ""),
   ]), majority ? "No trunk is provisioned." : notKnown);
+}
+
+/** @param {ClusterNode} node */
+export const works = (node) => node.alive && Boolean(node.incarnation) && node.self?.serving !== false;
+
+/**
+ * @param {Status} status
+ * @returns {[tone: string, text: string]}
+ */
+function healthOf({ nodes, majority, troubles }) {
+  const names = (/** @type {(node: ClusterNode) => unknown} */ wanted) => nodes.filter(wanted).map((node) => node.name).join(", ");
+  const down = names((node) => !node.alive);
+  const waiting = names((node) => node.state === "waiting" || node.self?.waiting);
+  if (!majority) return ["bad", "No majority"];
+  if (!nodes.some(works)) return ["bad", "No server works"];
+  if (down) return ["warn", `Down: ${down}`];
+  if (waiting) return ["warn", `Waiting: ${waiting}`];
+  return troubles?.length ? ["warn", "All nodes up, with troubles"] : ["good", "All nodes up"];
 }
 
 /**

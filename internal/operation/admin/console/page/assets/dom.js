@@ -78,7 +78,7 @@ export function fillTable(table, headings, rows, whenEmpty) {
 }
 
 /** @type {Record<string, string>} */
-const tones = { serving: "good", up: "good", registered: "good", answered: "good", down: "bad" };
+const tones = { serving: "good", up: "good", registered: "good", answered: "good", down: "bad", stranded: "bad" };
 
 /** @param {string} state */
 export const pill = (state) => element("span", `pill ${tones[state] ?? "warn"}`, state);

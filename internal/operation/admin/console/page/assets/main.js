@@ -15,6 +15,7 @@ const overdueMS = 2500;
 const notices = { action: "", refresh: "", warnings: [] };
 
 function showNotices() {
+  find("main").classList.toggle("stale", notices.refresh !== "");
   const failures = [notices.action, notices.refresh].filter(Boolean).map((text) => element("p", "bad", text));
   update(find("#notices"), [...failures, ...notices.warnings.map((text) => element("p", "warn", text))]);
 }
@@ -27,21 +28,38 @@ function signOut() {
   location.reload();
 }
 
+/**
+ * @param {Session} session
+ * @returns {Promise<boolean>} Whether the store has a majority.
+ */
+async function refreshCluster(session) {
+  /** @type {import("./cluster.js").Status} */
+  const status = await request("status");
+  showCluster(status, session);
+  notices.warnings = status.warnings ?? [];
+  if (status.majority) {
+    const list = async (/** @type {string} */ path) => (await request(path, { limit: "5000" })).items;
+    showTakeovers(status, await list("takeovers"), status.level > 0 ? await list("outages") : undefined);
+  } else {
+    update(find("#takeovers"), [element("p", "faint", notKnown)]);
+  }
+  return status.majority;
+}
+
+/** Is refreshCluster for a tenant. */
+async function refreshService() {
+  /** @type {{majority: boolean, serving: boolean}} */
+  const { majority, serving } = await request("service");
+  notices.warnings = serving ? [] : [majority ? "The service is down: no call has audio, and none can be made." : "The service may be down: its store does not answer."];
+  if (serving) update(find("#health"), []);
+  else showHealth("bad", "No service");
+  return majority;
+}
+
 /** @param {Session} session */
 async function refresh(session) {
-  if (!session.grant.tenant) {
-    /** @type {import("./cluster.js").Status} */
-    const status = await request("status");
-    showCluster(status, session);
-    notices.warnings = status.warnings ?? [];
-    if (!status.majority) {
-      if (!find("#takeovers").hasChildNodes()) update(find("#takeovers"), [element("p", "faint", notKnown)]);
-      return hideCalls(notKnown);
-    }
-    showTakeovers((await request("takeovers", { limit: "5000" })).items);
-  }
-  await (callsAreDue() ? showCalls(session) : request("token"));
-  if (session.grant.tenant) update(find("#health"), []);
+  if (!(await (session.grant.tenant ? refreshService() : refreshCluster(session)))) return hideCalls(notKnown);
+  if (callsAreDue()) await showCalls(session);
 }
 
 /** @param {string} why */

@@ -15,11 +15,21 @@ components:
           type: string
         owner:
           type: string
+        parties:
+          description: Who is in the call besides from and to, such as the phone that has answered for a number.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         sip_call_id:
           type: string
         started_at:
           format: date-time
           type: string
+        stranded:
+          description: Its owner gives no sign of work and no server has taken it over, so it has no audio and may be over.
+          type: boolean
         tenant:
           type: string
         to:
@@ -34,6 +44,7 @@ components:
         - sip_call_id
         - started_at
         - answered
+        - stranded
       type: object
     Change:
       additionalProperties: false
@@ -588,6 +599,26 @@ components:
         - number
         - destination
       type: object
+    Outage:
+      additionalProperties: false
+      properties:
+        calls:
+          format: int64
+          type: integer
+        from:
+          format: date-time
+          type: string
+        server:
+          type: string
+        until:
+          format: date-time
+          type: string
+      required:
+        - server
+        - from
+        - until
+        - calls
+      type: object
     Owner:
       additionalProperties: false
       properties:
@@ -687,6 +718,21 @@ components:
         items:
           items:
             $ref: "#/components/schemas/NumberRow"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageOutage:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Outage"
           type:
             - array
             - "null"
@@ -1206,6 +1252,19 @@ components:
         - provisioning
         - secrets
       type: object
+    Service:
+      additionalProperties: false
+      properties:
+        majority:
+          description: The answering node reaches a majority of the store.
+          type: boolean
+        serving:
+          description: A server is known to work.
+          type: boolean
+      required:
+        - majority
+        - serving
+      type: object
     Status:
       additionalProperties: false
       properties:
@@ -1597,7 +1656,7 @@ components:
         problem:
           type: string
         state:
-          description: A trunk is unknown if it does not register and no host has ever answered a probe.
+          description: A trunk is unknown if it does not register and no host has ever answered a probe, while it passes to another server, and without a majority.
           enum:
             - registered
             - up
@@ -1730,12 +1789,12 @@ paths:
           schema:
             description: Answer with one page that shows one moment, so that a call which changes owner is neither missed nor repeated.
             type: boolean
-        - description: Part of the id, the SIP Call-ID, the tenant or either party.
+        - description: Part of any party. Unless it is a number, also part of the id, the SIP Call-ID or the tenant.
           explode: false
           in: query
           name: q
           schema:
-            description: Part of the id, the SIP Call-ID, the tenant or either party.
+            description: Part of any party. Unless it is a number, also part of the id, the SIP Call-ID or the tenant.
             type: string
       responses:
         "200":
@@ -2455,6 +2514,43 @@ paths:
       security:
         - token: []
       summary: Get this description
+  /v1/outages:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-outages
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageOutage"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List recent times in which a server could not work and was not replaced
   /v1/phones:
     get:
       description: A tenant's token sees only that tenant.
@@ -3227,6 +3323,26 @@ paths:
       security:
         - token: []
       summary: Get a profile of the answering node, for `go tool pprof`
+  /v1/service:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-service
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Service"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Check that the cluster carries calls
   /v1/status:
     get:
       description: Not for a tenant's token.

@@ -41,6 +41,7 @@ func liveFor(owned cluster.Owned, tenant string, since time.Time) (cluster.Owned
 	takesPart := true
 	if tenant != "" {
 		owned.Summary, takesPart = owned.Summary.For(tenant)
+		owned.Summary.Others = nil
 	}
 	return owned, takesPart && !owned.Summary.Ended && !owned.Summary.StartedAt.Before(since)
 }

@@ -168,6 +168,7 @@ func (c *call) Summary() cluster.CallSummary {
 		Tenant: r.Tenant, From: r.From, To: r.To, SIPCallID: r.SIPCallID, StartedAt: r.StartedAt,
 		Answered: r.AnsweredAt != nil, Ended: c.Recorded, Others: c.othersSummaries(),
 	}
+	summary.Parties = c.otherParties(summary)
 	// A takeover is planned around the first ends, so those that are talking come first.
 	legs := slices.Clone(c.Legs)
 	slices.SortStableFunc(legs, func(a, b *leg.Leg) int { return cmp.Compare(a.State, b.State) })

@@ -45,10 +45,6 @@ func Retargeted(req *sipgo.Request) bool {
 	return !same && !req.Recipient.UriParams.Has(auth.TrunkParam)
 }
 
-// FormerID is the id that a server of the last release gave to the call of a Retargeted CANCEL. In a rolling upgrade such a call
-// may still ring.
-func FormerID(key []byte, cancel *sipgo.Request) ident.CallID { return hashOf(key, cancel, "") }
-
 func hashOf(key []byte, req *sipgo.Request, more string) ident.CallID {
 	_, theirs := leg.Tags(req)
 	mac := hmac.New(sha256.New, key)

@@ -132,7 +132,7 @@ func TestProxysTryOfAnotherNumberIsAnotherCall(t *testing.T) {
 			t.Errorf("the first try, to %s, has the id %s", uri, id)
 		}
 	}
-	if id := identify("INVITE", next); id == first || id != identify("CANCEL", next) || call.FormerID([]byte("key"), to("CANCEL", next)) != first {
+	if id := identify("INVITE", next); id == first || id != identify("CANCEL", next) {
 		t.Error("the two tries are one call, or a CANCEL is of neither")
 	}
 }

@@ -110,8 +110,6 @@ type SIP struct {
 	Rerouted bool `cbor:"4,keyasint,omitempty"`
 	// Challenge answers a first INVITE with a stale nonce, unless that repeats one which was admitted.
 	Challenge *sip.Packet `cbor:"-"`
-	// Former, in a CANCEL, is the call that it is for if its own does not exist.
-	Former ident.CallID `cbor:"24,keyasint,omitempty"`
 	// At is when it reached the cluster. Age keeps that from lying in the future of a server whose clock is behind.
 	At  time.Time     `cbor:"20,keyasint,omitzero"`
 	Age time.Duration `cbor:"6,keyasint,omitempty"`

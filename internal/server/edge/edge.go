@@ -78,9 +78,6 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	}
 	id, known := call.Identify(e.CallKey, message)
 	received := e.received(id, message, flow, at)
-	if request != nil && request.IsCancel() && !request.To().Params.Has("tag") && call.Retargeted(request) {
-		received.SIP.Former = call.FormerID(e.CallKey, request)
-	}
 	switch {
 	case known && request != nil && call.Opens(request):
 		e.repeated(request, received)

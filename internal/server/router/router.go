@@ -246,10 +246,6 @@ func (r *Router) ownerless(message peer.ToOwner) {
 		r.FailJoin(message.Call)
 	case message.SIP != nil && message.SIP.Challenge != nil:
 		r.undelivered(message)
-	case message.SIP != nil && message.SIP.Former != "":
-		cancel := *message.SIP
-		cancel.Former = ""
-		r.Route(peer.ToOwner{Call: message.SIP.Former, SIP: &cancel})
 	case message.SIP != nil && !message.SIP.Rerouted:
 		r.Reroute(message, func() {
 			for _, answer := range call.Stray(r.View, message.SIP.Message, message.SIP.Flow) {

@@ -28,28 +28,38 @@ var freeze = flag.String("freeze", "", "write "+frozenFile+" from the checkout i
 // private are the packages whose values are neither stored by nodes nor sent between them.
 var private = []string{"cluster/warden", "lab/", "operation/capture", "operation/setup", "sim", "store/storetest"}
 
+// storedAs has the form of each type that encodes itself.
+var storedAs = map[string]string{"cluster.Server": "cluster.storedServer", "call/liveness.Watch": "call/liveness.Stored"}
+
+// encoded has types by name.
+type encoded map[string]types.Type
+
 // walk calls visit with each value inside a type that is encoded by its fields, up to a level. The path has the CBOR keys.
-func walk(t types.Type, path string, upTo level.Level, above []types.Type, visit func(path string, t types.Type)) {
+func (e encoded) walk(t types.Type, path string, upTo level.Level, above []types.Type, visit func(path string, t types.Type)) {
 	t = types.Unalias(t)
 	visit(path, t)
 	if slices.Contains(above, t) || isForeign(t) {
 		return
 	}
 	above = append(above, t)
+	if form, own := storedAs[nameOf(t)]; own {
+		e.walk(e[form], path, upTo, above, visit)
+		return
+	}
 	switch inner := t.Underlying().(type) {
 	case *types.Pointer:
-		walk(inner.Elem(), path, upTo, above, visit)
+		e.walk(inner.Elem(), path, upTo, above, visit)
 	case interface{ Elem() types.Type }:
-		walk(inner.Elem(), path+"[]", upTo, above, visit)
+		e.walk(inner.Elem(), path+"[]", upTo, above, visit)
 	case *types.Struct:
 		for i := range inner.NumFields() {
 			field, tag := inner.Field(i), reflect.StructTag(inner.Tag(i))
 			switch key, _, _ := strings.Cut(cmp.Or(tag.Get("cbor"), tag.Get("json")), ","); {
 			case key == "-" || level.OfField(reflect.StructField{Tag: tag}) > upTo:
 			case field.Embedded() && key == "":
-				walk(field.Type(), path, upTo, above, visit)
+				e.walk(field.Type(), path, upTo, above, visit)
 			case field.Exported():
-				walk(field.Type(), path+"."+cmp.Or(key, field.Name()), upTo, above, visit)
+				e.walk(field.Type(), path+"."+cmp.Or(key, field.Name()), upTo, above, visit)
 			}
 		}
 	}
@@ -61,8 +71,8 @@ func isForeign(t types.Type) bool {
 }
 
 // leaves lists the plain values of a type, each with its kind.
-func leaves(name string, t types.Type) (all []string) {
-	walk(t, name+" ", released, nil, func(path string, t types.Type) {
+func (e encoded) leaves(name string) (all []string) {
+	e.walk(e[name], name+" ", released, nil, func(path string, t types.Type) {
 		if basic, is := t.Underlying().(*types.Basic); is && basic.Info()&types.IsInteger != 0 {
 			all = append(all, path+" integer")
 		} else if is {
@@ -81,12 +91,12 @@ func TestEveryNewFieldNamesItsLevel(t *testing.T) {
 	// A type that is part of another is checked there, where it may be behind a field of a higher level.
 	parts := map[string]bool{}
 	for name, whole := range encoded {
-		walk(whole, "", level.Highest, nil, func(_ string, t types.Type) { parts[nameOf(t)] = parts[nameOf(t)] || nameOf(t) != name })
+		encoded.walk(whole, "", level.Highest, nil, func(_ string, t types.Type) { parts[nameOf(t)] = parts[nameOf(t)] || nameOf(t) != name })
 	}
 	var found []string
 	for _, name := range slices.Sorted(maps.Keys(encoded)) {
 		if !parts[name] || strings.Contains("\n"+string(text), "\n"+name+" ") {
-			found = append(found, leaves(name, encoded[name])...)
+			found = append(found, encoded.leaves(name)...)
 		}
 	}
 	if *freeze != "" {

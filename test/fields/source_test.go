@@ -43,8 +43,8 @@ func list(t *testing.T, checkout string) map[string]listed {
 func nameOf(t types.Type) string { return strings.ReplaceAll(t.String(), tree, "") }
 
 // encodedTypes finds the product's types that have CBOR keys, or that are given to the codec or to a probe's method.
-func encodedTypes(t *testing.T, checkout string) map[string]types.Type {
-	packages, positions, found := list(t, checkout), token.NewFileSet(), map[string]types.Type{}
+func encodedTypes(t *testing.T, checkout string) encoded {
+	packages, positions, found := list(t, checkout), token.NewFileSet(), encoded{}
 	checker := types.Config{Importer: importer.ForCompiler(positions, "gc", func(path string) (io.ReadCloser, error) { return os.Open(packages[path].Export) })}
 	for path, p := range packages {
 		if !strings.HasPrefix(path, tree) || slices.ContainsFunc(private, func(name string) bool { return strings.HasPrefix(path, tree+name) }) {

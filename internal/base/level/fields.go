@@ -19,6 +19,7 @@ func OfField(field reflect.StructField) Level {
 }
 
 // Trim returns the value without its fields above l, at any depth. The value itself is not changed.
+// It does not see a form that only a type's own MarshalCBOR makes.
 func Trim[T any](l Level, value T) T {
 	if l < Highest {
 		trimmer{l, func([]any, Level) {}}.trim(reflect.ValueOf(&value).Elem(), nil)

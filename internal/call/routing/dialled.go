@@ -34,6 +34,7 @@ type Meaning struct {
 
 // Read returns what a phone means. An extension wins over a code.
 func Read(dir directory.Directory, tenant, dialled string) Meaning {
+	dialled = visible(dialled)
 	m := Meaning{Target: Dial(dir, tenant, dialled), Number: dialled}
 	if m.Target.Kind != Refusal && !m.Target.Emergency {
 		return m

@@ -41,15 +41,25 @@ func tenantPlan(t directory.Tenant) plan {
 	return p
 }
 
-// bare returns a number without what only lays it out: spaces, dashes and brackets, and the unseen marks that come with
-// one that is pasted.
+// visible returns text without the unseen marks that come with it when it is pasted.
+func visible(text string) string {
+	return strings.TrimSpace(without(text, func(r rune) bool { return unicode.Is(unicode.Cf, r) }))
+}
+
+// bare returns a number without what only lays it out: those marks, spaces, dashes and brackets.
 func bare(written string) string {
+	return without(norm.NFKC.String(written), func(r rune) bool {
+		return strings.ContainsRune("-./() ", r) || r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Z, unicode.Dash)
+	})
+}
+
+func without(text string, unwanted func(rune) bool) string {
 	return strings.Map(func(r rune) rune {
-		if strings.ContainsRune("-./() ", r) || r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Z, unicode.Dash) {
+		if unwanted(r) {
 			return -1
 		}
 		return r
-	}, norm.NFKC.String(written))
+	}, text)
 }
 
 func allDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }

@@ -14,7 +14,7 @@ func TestAPastedNumberIsDialledAsItLooks(t *testing.T) {
 	dir := build(t, directory.Tenant{Phones: []directory.Phone{{Extension: "ann.b", Password: "secret"}}})
 	for dialled, want := range map[string]string{
 		"\u202d+1 (303) 555-0199\u202c": number, "\u200e303\u2011555\u20130199": number, "\ufeff303\u00a0555\u202f0199": number, "303/555.0199": number,
-		"\uff0b\uff11\uff08303\uff095550199": number, "\u2066100\u2069": "100", "\u202d911\u202c": "911", "8-911": "911", "ann.b": "ann.b", "303555O199": "",
+		"\uff0b\uff11\uff08303\uff095550199": number, "\u2066100\u2069": "100", "\u202d911\u202c": "911", "8-911": "911", "\u202d8911\u202c": "8911", "ann.b": "ann.b", "303555O199": "",
 	} {
 		if target := Dial(dir, "t", dialled); target.Name != want {
 			t.Errorf("%+q: %+v", dialled, target)

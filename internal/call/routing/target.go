@@ -87,7 +87,7 @@ func (t Target) Same(other Target) bool {
 // Dial routes what a tenant's phone dialled, transferred to or redirected to. Unlike a provisioned
 // destination, that can never name a trunk or a host.
 func Dial(dir directory.Directory, tenant, dialled string) Target {
-	return router{dir, maxRedirects}.dial(tenant, dialled)
+	return router{dir, maxRedirects}.dial(tenant, visible(dialled))
 }
 
 // Devices rings an extension's phones, whatever its settings say of new calls.

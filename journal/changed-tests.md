@@ -136,3 +136,7 @@ That made the judge weaker, and it was taken out again. [The system was wrong](b
 
 In seed 31002693 a draining server's loop stalled for 2 s with three copies of a BYE in its queue. On waking it released the address, and the simulation then dropped all three, so the call was billed 1.45 s too long.
 A real node does not: `dispatch` in `internal/node/messages.go` gives the loop whatever has been read, and nothing on its way asks who holds the address. The simulation now does the same. No judge changed.
+
+## The lab's phone accepted a NOTIFY for a REFER that it had given up
+
+It now answers 481 once its REFER has had neither a response nor a NOTIFY for 32 s. Without that, nothing that reaches the cluster tells such a phone from one that had its 202. No judge changed. [The options and their numbers](late-transfers.md) are recorded.

@@ -4,7 +4,6 @@ package tcprepair
 
 import (
 	"crypto/rand"
-	"fmt"
 	"net"
 	"net/netip"
 	"time"
@@ -17,9 +16,7 @@ import (
 
 // The fields of struct tcp_info that package unix leaves out or does not name.
 const (
-	infoState, infoOptions, infoScales = 0, 5, 6
-
-	established = 1
+	infoOptions, infoScales = 5, 6
 
 	hasTimestamps, hasSACK, hasScaling, hasMicroseconds = 1, 2, 4, 64
 )
@@ -73,39 +70,6 @@ func (state State) After(elapsed time.Duration) State {
 // Describe returns a connection's options, and the numbers of the next bytes to write and to read. Nothing else
 // may use the socket meanwhile, but data may arrive.
 func Describe(conn *net.TCPConn) (State, error) {
-	return inspect(conn, func(s *socket, state *State, _ bool) error {
-		var unread int
-		state.Next, unread = s.unread()
-		state.Next.Receive -= uint32(unread)
-		return s.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP)
-	})
-}
-
-// Save reads the state of a connection that has been deafened and read dry. After success the connection
-// can only be closed, which sends nothing.
-func Save(conn *net.TCPConn) (State, error) {
-	return inspect(conn, func(s *socket, state *State, established bool) error {
-		var unread int
-		if state.Next, unread = s.unread(); s.err == nil && (unread > 0 || !established) {
-			s.err = fmt.Errorf("the connection is closing, or has %d bytes unread", unread)
-		}
-		if waiting := s.queued(unix.SIOCOUTQ); waiting > 0 {
-			// The queue's first segment may have been acknowledged in part, and is read whole.
-			var n int
-			queue := make([]byte, waiting+1<<16)
-			if n, _, s.err = unix.Recvfrom(s.fd, queue, unix.MSG_PEEK|unix.MSG_DONTWAIT); s.err == nil {
-				state.Unacknowledged = queue[:n:n]
-			}
-		}
-		if s.err != nil {
-			return s.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP)
-		}
-		return nil
-	})
-}
-
-// inspect enters repair mode, reads all but the offsets and the queue, and leaves the rest to finish.
-func inspect(conn *net.TCPConn, finish func(s *socket, state *State, established bool) error) (State, error) {
 	state := State{Local: conn.LocalAddr().(*net.TCPAddr).AddrPort(), Remote: conn.RemoteAddr().(*net.TCPAddr).AddrPort()}
 	raw, err := conn.SyscallConn()
 	if err != nil {
@@ -120,7 +84,10 @@ func inspect(conn *net.TCPConn, finish func(s *socket, state *State, established
 		s.getBytes(unix.TCP_INFO, info[:])
 		state.Options, state.Scales = info[infoOptions], info[infoScales]
 		state.MSS, state.Clock, state.Window = s.get(unix.TCP_MAXSEG), uint32(s.get(unix.TCP_TIMESTAMP)), s.window()
-		return finish(&s, &state, info[infoState] == established)
+		var unread int
+		state.Next, unread = s.unread()
+		state.Next.Receive -= uint32(unread)
+		return s.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP)
 	})
 	if err != nil {
 		return State{}, err

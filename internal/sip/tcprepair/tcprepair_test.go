@@ -49,8 +49,9 @@ func info(t *testing.T, conn *net.TCPConn) (head [8]byte) {
 }
 
 func move(t *testing.T, conn *net.TCPConn, edit func(*State)) *net.TCPConn {
-	state, err := Save(conn)
+	state, err := Describe(conn)
 	nettest.Must(t, err)
+	control(t, conn, Silence)
 	nettest.Must(t, conn.Close())
 	edit(&state)
 	conn, err = Restore(t.Context(), net.Dialer{Control: func(string, string, syscall.RawConn) error { return nil }}, state)

@@ -83,10 +83,8 @@ func (n *Network) build(ctx context.Context) (err error) {
 		return fmt.Errorf("set up nftables: %w", err)
 	}
 	if n.config.apart() {
-		for host := range Host(len(n.config.Sites)) {
-			if err := n.addDelayLine(ctx, host); err != nil {
-				return fmt.Errorf("make a delay line between sites: %w", err)
-			}
+		if err := n.addWAN(ctx); err != nil {
+			return fmt.Errorf("make a delay line between sites: %w", err)
 		}
 	}
 	if n.config.AddressMove > 0 {

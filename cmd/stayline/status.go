@@ -3,11 +3,11 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/base/ident"
 	"stayline/internal/operation/admin/api"
 )
 
@@ -29,7 +29,11 @@ func init() {
 				defer cmd.PrintErrf("The cluster is at level %d.\n", status.Level)
 			}
 			out := cmd.OutOrStdout()
-			if err := printTable(out, "NODE STATE STORE CALLS REGISTRATIONS ADDRESSES BUILD", each(status.Nodes), nodeRow); err != nil || len(status.Trunks) == 0 {
+			columns, row := "NODE STATE STORE CALLS REGISTRATIONS ADDRESSES BUILD", nodeRow
+			if slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.Site+n.Rack != "" }) {
+				columns, row = columns+" SITE RACK", func(n api.Node) []any { return append(nodeRow(n), n.Site, n.Rack) }
+			}
+			if err := printTable(out, columns, each(status.Nodes), row); err != nil || len(status.Trunks) == 0 {
 				return err
 			}
 			fmt.Fprintln(out)
@@ -37,21 +41,6 @@ func init() {
 				return []any{t.Name, t.State, t.Address, t.Owner, t.Epoch, t.Problem}
 			})
 		}).Flags().BoolVar(&asJSON, "json", false, "print JSON")
-
-	clusterCommand(root, &cobra.Command{Use: "drain NODE", Short: "Hand a node's calls and addresses to the others", Args: cobra.ExactArgs(1)},
-		func(cmd *cobra.Command, client *api.Client, args []string) error {
-			var last api.Draining
-			err := client.Drain(cmd.Context(), ident.NodeName(args[0]), func(left api.Draining) {
-				if left != last {
-					cmd.PrintErrf("%s still has %d addresses and %d calls\n", args[0], left.Addresses, left.Calls)
-				}
-				last = left
-			})
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s holds nothing, and takes no work until it is restarted\n", args[0])
-			}
-			return err
-		})
 }
 
 func nodeRow(node api.Node) []any {

@@ -71,10 +71,20 @@ func (s Server) OnSegment(ip netip.Addr) bool {
 	return len(s.Segments) == 0 || slices.ContainsFunc(s.Segments, func(segment netip.Prefix) bool { return segment.Contains(ip) })
 }
 
-// SuitsLeader reports whether a member at the place should lead the store. One that is far from every working server,
-// as a tie-breaker is, would add a round trip between sites to every write.
-func (v *View) SuitsLeader(place Place) bool {
-	working := slices.DeleteFunc(v.SortedServers(), func(s Server) bool { return !s.Sound() || s.Place.Site == "" })
-	nearest := AsAnchor.Best(place, working)
-	return place.Site == "" || len(nearest) == 0 || nearest[0].Place.Site == place.Site
+// LeaderRank says how well a member at the place suits to lead the store; the lowest is the best. One that is far from
+// all work, as a tie-breaker is, adds a round trip to every write. But it still reaches both sides of a cut, and
+// outlasts a site that has been drained.
+func (v *View) LeaderRank(place Place) int {
+	const nearWork, alone, amongIdle = 0, 1, 2
+	near := slices.DeleteFunc(v.SortedServers(), func(s Server) bool { return s.Fenced || AsAnchor.Rank(place, s.Place) > 0 })
+	works := func(s Server) bool {
+		return s.Sound() || slices.ContainsFunc(v.SortedAddresses(), func(a Address) bool { return a.Holder == s.Incarnation })
+	}
+	switch {
+	case place.Site == "" || v.Level < level.One || slices.ContainsFunc(near, works):
+		return nearWork
+	case len(near) == 0:
+		return alone
+	}
+	return amongIdle
 }

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
@@ -22,7 +24,7 @@ type drainAPI struct {
 
 func (s *drainAPI) drain(ctx context.Context, in *named) (left api.Draining, err error) {
 	name := ident.NodeName(in.Name)
-	view, err := s.markDraining(ctx, name)
+	view, err := s.markDraining(ctx, func(server cluster.Server) bool { return server.Name == name })
 	if err != nil {
 		return left, err
 	}
@@ -55,26 +57,61 @@ func (s *drainAPI) drain(ctx context.Context, in *named) (left api.Draining, err
 	return left, nil
 }
 
-// markDraining makes its write conditional on an heir's entry, so that two drains cannot leave no server.
-func (s *drainAPI) markDraining(ctx context.Context, name ident.NodeName) (*cluster.View, error) {
+type placeInput struct {
+	Site string `query:"site"`
+	Rack string `query:"rack" doc:"If several sites have a rack of this name, give the site too."`
+}
+
+func (in placeInput) has(server cluster.Server) bool {
+	return !server.Fenced && cmp.Or(in.Site, server.Place.Site) == server.Place.Site && cmp.Or(in.Rack, server.Place.Rack) == server.Place.Rack
+}
+
+func (s *drainAPI) drainPlace(ctx context.Context, in *placeInput) (servers api.Page[ident.NodeName], err error) {
+	view, err := s.peers.freshView(ctx)
+	if err != nil {
+		return servers, err
+	}
+	there := slices.DeleteFunc(view.SortedServers(), func(server cluster.Server) bool { return !in.has(server) })
+	switch err := view.Level.Require(level.One, "draining a site or rack"); {
+	case *in == placeInput{}:
+		return servers, refuse(http.StatusBadRequest, "name a site, a rack or both")
+	case err != nil:
+		return servers, refuse(http.StatusConflict, "%v", err)
+	case len(there) == 0:
+		return servers, refuse(http.StatusNotFound, "no running server is there; `stayline status` lists the sites and racks")
+	case slices.ContainsFunc(there, func(other cluster.Server) bool { return other.Place.Site != there[0].Place.Site }):
+		return servers, refuse(http.StatusBadRequest, "several sites have a rack called %q; name the site too", in.Rack)
+	}
+	for _, server := range there {
+		servers.Items = append(servers.Items, server.Name)
+	}
+	_, err = s.markDraining(ctx, func(server cluster.Server) bool { return slices.Contains(servers.Items, server.Name) })
+	return servers, err
+}
+
+// markDraining marks all in one write, so that none hands its work to another of them. The write is conditional on an
+// heir's entry, so that two drains cannot leave no server.
+func (s *drainAPI) markDraining(ctx context.Context, chosen func(cluster.Server) bool) (*cluster.View, error) {
 	for {
 		view, err := s.peers.freshView(ctx)
 		if err != nil {
 			return nil, err
 		}
-		server, live := liveServer(view, name)
-		server, changed := server.Drained()
-		if !live || !changed {
+		servers, txn := view.SortedServers(), store.Txn{Urgent: true}
+		var last ident.NodeName
+		for _, server := range servers {
+			if drained, changed := server.Drained(); changed && !server.Fenced && chosen(server) {
+				update := cluster.Update(drained)
+				txn.If, txn.Then, last = append(txn.If, update.If...), append(txn.Then, update.Then...), server.Name
+			}
+		}
+		if last == "" {
 			return view, nil
 		}
-		servers := view.SortedServers()
-		heir := slices.IndexFunc(servers, func(other cluster.Server) bool {
-			return other.Name != name && other.Relieves()
-		})
+		heir := slices.IndexFunc(servers, func(other cluster.Server) bool { return !chosen(other) && other.Relieves() })
 		if heir < 0 {
-			return nil, refuse(http.StatusConflict, "%s is the last server that takes calls; start another, or restart a drained one, first", name)
+			return nil, refuse(http.StatusConflict, "%s is the last server that takes calls; start another, or restart a drained one, first", last)
 		}
-		txn := cluster.Update(server)
 		txn.If = append(txn.If, store.Cond{Key: servers[heir].Key(), Rev: servers[heir].Rev})
 		if _, err := s.Store.Do(ctx, txn); err != nil {
 			return nil, err

@@ -26,6 +26,7 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/status", summary: "List the nodes and what they hold"}, s.status.status)
 	handle(r, route{pattern: "GET /v1/service", summary: "Check that the cluster carries calls", access: tenants}, s.status.service)
 	handle(r, route{pattern: "POST /v1/nodes/{name}/drain", summary: "Drain a node and get what it still holds; repeat until that is nothing"}, s.drain.drain)
+	handle(r, route{pattern: "POST /v1/drain", summary: "Begin to drain the servers of a site or rack together, and get their names"}, s.drain.drainPlace)
 	handle(r, route{pattern: "POST /v1/upgrade/finish", summary: "Raise the cluster's level once every node is upgraded; there is no way back", access: secret}, s.upgrade.finish)
 	handle(r, route{pattern: "GET /v1/takeovers", summary: "List recent takeovers"}, s.history.takeovers)
 	handle(r, route{pattern: "GET /v1/outages", summary: "List recent times in which a server could not work and was not replaced"}, s.history.outages)

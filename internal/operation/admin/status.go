@@ -51,6 +51,7 @@ func roster(view *cluster.View) []api.Node {
 			n.Server, n.Admin = true, server.Endpoint.For(ident.Admin).String()
 			if !server.Fenced {
 				n.Incarnation, n.Draining, n.Steady, n.KernelGate = server.Incarnation, server.Draining, server.Standing == cluster.Steady, server.KernelGate
+				n.Site, n.Rack, n.Segments, n.Standing = server.Place.Site, server.Place.Rack, server.Segments, server.Standing.String()
 			}
 		})
 	}
@@ -122,6 +123,9 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 		}
 	}
 	status.Trunks = trunkStates(s.Provisioning.Current(), view, status.Majority, working)
+	if status.Majority {
+		status.Sites = sitesOf(view, status.Nodes)
+	}
 	status.Troubles = troublesOf(status.Nodes)
 	status.Warnings = append(warningsOf(status), troubleWarnings(status)...)
 	return status, nil
@@ -171,6 +175,7 @@ func warningsOf(s api.Status) (warnings []string) {
 	if !slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return !s.Majority || n.Self == nil || n.Self.HighestLevel <= s.Level }) {
 		warnings = append(warnings, "Every node is upgraded. Once you will not roll back, run `stayline upgrade finish`: what is new in this release waits for it.")
 	}
+	warnings = append(warnings, siteWarnings(s.Sites)...)
 	var ungated []string
 	for _, node := range s.Nodes {
 		if node.Incarnation != 0 && !node.KernelGate {
@@ -212,14 +217,14 @@ func (s *statusAPI) ask(ctx context.Context, node *api.Node) error {
 		return nil
 	}
 	patience := memberPatience
-	if node.Server {
+	if node.Server && node.Site == s.Node.Site { // A new connection to another site takes several round trips.
 		patience = serverPatience
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	self, err := api.Fetch[api.Self](ctx, s.peers.nodes.At(node.Admin), api.Request{Path: "/v1/self"})
 	if err == nil {
-		node.Self = &self
+		node.Self, node.Site, node.Rack = &self, self.Site, self.Rack
 	}
 	return err
 }

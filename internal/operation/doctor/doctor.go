@@ -60,9 +60,11 @@ func Examine(ctx context.Context, configFile string, node config.Node, client *a
 	if node.Server {
 		e.kernelGate(free)
 		e.addresses()
+		e.segment()
 		e.certificate()
 	}
 	e.cluster()
+	e.sites()
 	e.troubles()
 	e.provisioning(ctx, own)
 	return e.findings

@@ -180,6 +180,14 @@ const (
 	drainPatience = 30 * time.Second
 )
 
+// DrainPlace begins to drain the servers of a site or rack, and returns their names. Drain then waits for each.
+func (c *Client) DrainPlace(ctx context.Context, site, rack string) ([]ident.NodeName, error) {
+	query := url.Values{"site": {site}, "rack": {rack}}
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
+	servers, err := Fetch[Page[ident.NodeName]](ctx, c, Request{Method: http.MethodPost, Path: "/v1/drain", Query: query})
+	return servers.Items, err
+}
+
 // Drain returns once the node holds nothing. It goes on through the loss of the node that it asks. Progress may be nil.
 func (c *Client) Drain(ctx context.Context, name ident.NodeName, progress func(Draining)) error {
 	request := Request{Method: http.MethodPost, Path: "/v1/nodes/" + url.PathEscape(string(name)) + "/drain"}

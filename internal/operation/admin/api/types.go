@@ -19,6 +19,7 @@ import (
 type Status struct {
 	Nodes   []Node           `json:"nodes"`
 	Trunks  []TrunkState     `json:"trunks"`
+	Sites   []Site           `json:"sites,omitempty"`
 	Removed []ident.NodeName `json:"removed,omitempty" doc:"Nodes that were removed. A server with such a name would inherit that one's addresses."`
 	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
 	Majority bool        `json:"majority"`
@@ -34,6 +35,13 @@ type Service struct {
 	Serving  bool `json:"serving" doc:"A server is known to work."`
 }
 
+// Site is a data centre or zone.
+type Site struct {
+	Name       string `json:"name"`
+	Expendable bool   `json:"expendable" doc:"The cluster would survive its loss now."`
+	Problem    string `json:"problem,omitempty" doc:"Why it would not."`
+}
+
 // Node is one process of the cluster.
 type Node struct {
 	Name          ident.NodeName `json:"name"`
@@ -46,6 +54,10 @@ type Node struct {
 	State       string            `json:"state" enum:"serving,waiting,draining,drained,up,down" doc:"A waiting node has no lease, or no vote; up is for a node that is only a member."`
 	Server      bool              `json:"server"`
 	Member      bool              `json:"member"`
+	Site        string            `json:"site,omitempty"`
+	Rack        string            `json:"rack,omitempty"`
+	Segments    []netip.Prefix    `json:"segments,omitempty" doc:"The subnets in which it can announce an address by ARP."`
+	Standing    string            `json:"standing,omitempty" enum:"on_probation,steady,unanswered,parted,limping,unfit" doc:"Why a live server is given work or not."`
 	Admin       string            `json:"admin,omitempty" doc:"Where the node serves this API."`
 	Incarnation ident.Incarnation `json:"incarnation,omitempty" doc:"Missing unless the server is live."`
 	Inherited   []netip.Addr      `json:"inherited,omitempty" doc:"Those of its addresses that another server brought."`
@@ -64,6 +76,9 @@ type Self struct {
 	Serving      bool           `json:"serving" doc:"It holds a lease and serves its addresses."`
 	Waiting      string         `json:"waiting,omitempty" doc:"Why its member does not vote."`
 	LacksRecords string         `json:"lacks_records,omitempty" doc:"Why its member does not hold every call record."`
+	Site         string         `json:"site,omitempty"`
+	Rack         string         `json:"rack,omitempty"`
+	MaxCalls     int            `json:"max_calls,omitempty"`
 	LeaseMS      int64          `json:"lease_ms"`
 	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`

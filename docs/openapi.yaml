@@ -527,14 +527,35 @@ components:
           type: boolean
         name:
           type: string
+        rack:
+          type: string
         registrations:
           format: int64
           type: integer
+        segments:
+          description: The subnets in which it can announce an address by ARP.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         self:
           $ref: "#/components/schemas/Self"
           description: Missing if the node did not answer in time.
         server:
           type: boolean
+        site:
+          type: string
+        standing:
+          description: Why a live server is given work or not.
+          enum:
+            - on_probation
+            - steady
+            - unanswered
+            - parted
+            - limping
+            - unfit
+          type: string
         state:
           description: A waiting node has no lease, or no vote; up is for a node that is only a member.
           enum:
@@ -703,6 +724,21 @@ components:
         items:
           items:
             $ref: "#/components/schemas/Member"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageNodeName:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            type: string
           type:
             - array
             - "null"
@@ -1205,6 +1241,9 @@ components:
         lease_ms:
           format: int64
           type: integer
+        max_calls:
+          format: int64
+          type: integer
         name:
           type: string
         open_files_limit:
@@ -1216,6 +1255,8 @@ components:
           format: int64
           minimum: 0
           type: integer
+        rack:
+          type: string
         reseals:
           description: Its build opens what is stored under a later secret than the first.
           type: boolean
@@ -1229,6 +1270,8 @@ components:
         serving:
           description: It holds a lease and serves its addresses.
           type: boolean
+        site:
+          type: string
         started_at:
           format: date-time
           type: string
@@ -1265,6 +1308,21 @@ components:
         - majority
         - serving
       type: object
+    Site:
+      additionalProperties: false
+      properties:
+        expendable:
+          description: The cluster would survive its loss now.
+          type: boolean
+        name:
+          type: string
+        problem:
+          description: Why it would not.
+          type: string
+      required:
+        - name
+        - expendable
+      type: object
     Status:
       additionalProperties: false
       properties:
@@ -1296,6 +1354,12 @@ components:
           format: int64
           minimum: 0
           type: integer
+        sites:
+          items:
+            $ref: "#/components/schemas/Site"
+          type:
+            - array
+            - "null"
         troubles:
           items:
             $ref: "#/components/schemas/Trouble"
@@ -1936,6 +2000,39 @@ paths:
       security:
         - token: []
       summary: Change any amount of provisioning at once
+  /v1/drain:
+    post:
+      description: Not for a tenant's token.
+      operationId: post-v1-drain
+      parameters:
+        - explode: false
+          in: query
+          name: site
+          schema:
+            type: string
+        - description: If several sites have a rack of this name, give the site too.
+          explode: false
+          in: query
+          name: rack
+          schema:
+            description: If several sites have a rack of this name, give the site too.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageNodeName"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Begin to drain the servers of a site or rack together, and get their names
   /v1/emergency:
     get:
       description: Not for a tenant's token.

@@ -208,7 +208,7 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
 	// The deadline stands still for a while after a stretch ends, so slowness is judged by what was granted.
 	if sent := c.byMajority(func(g *grantorState) clock.Boot { return g.granted }); sent > c.renewed {
-		if c.renewed != 0 {
+		if c.length.answered(now, now.Sub(sent)); c.renewed != 0 {
 			c.length.waited(now, now.Sub(c.renewed))
 		}
 		c.renewed, c.retryAt = sent, now.Add(c.Interval()+c.Interval()/retries)

@@ -25,6 +25,9 @@ type length struct {
 	began         clock.Boot
 	usual         time.Duration // A moving mean of the waits.
 	recent, older peak
+	// roundTrip is the shortest recent one to a majority, and nearness by how much that falls short of Cautious.
+	roundTrip time.Duration
+	nearness  peak
 }
 
 // serve gives the number of servers. The first call starts the time in which nothing is known of the delays.
@@ -34,9 +37,9 @@ func (l *length) serve(now clock.Boot, servers int) {
 	}
 }
 
-// base is the shortest lease to ask for.
+// base is the shortest lease to ask for. It sets the pace of renewals, which so follows the round trip.
 func (l *length) base() time.Duration {
-	return max(l.configured, min(time.Duration(l.servers)*perServer, Cautious))
+	return max(l.configured, min(time.Duration(l.servers)*perServer, Cautious), l.roundTrip)
 }
 
 // interval is the time between renewals that are all granted. Each costs every grantor a wake-up, so a short lease
@@ -51,6 +54,12 @@ func (l *length) at(now clock.Boot) time.Duration {
 		return max(lease, Cautious)
 	}
 	return lease
+}
+
+// answered takes the time from sending a renewal until a majority had granted it.
+func (l *length) answered(now clock.Boot, took time.Duration) {
+	l.nearness.note(now, stretchFor, Cautious-took)
+	l.roundTrip = (Cautious - l.nearness.at(now, stretchFor)).Truncate(Min)
 }
 
 // waited takes the time from sending one renewal that a majority granted until the next was granted.

@@ -22,8 +22,8 @@ const (
 	wanBurst = 4096
 )
 
-// wan takes the frames for each host's far MAC address out of the bridge, and puts them back half a round trip later with
-// its real one. It stands in for netem, which many kernels lack.
+// wan takes the frames for some hosts' far MAC addresses out of the bridge, and puts them back half a round trip later with
+// the real ones. It stands in for netem, which many kernels lack.
 type wan struct {
 	Config
 
@@ -45,10 +45,10 @@ type heldFrame struct {
 	due  time.Time
 }
 
-// addWAN runs the lines on one thread that goes ahead of the nodes, since a real line does not slow down with a busy server.
+// addWAN runs the lines on threads that go ahead of the nodes, since a real line does not slow down with a busy server.
 func (n *Network) addWAN(ctx context.Context) error {
-	w := &wan{Config: n.config}
-	for host := range Host(len(w.Sites)) {
+	threads := make([]wan, min(len(n.config.Sites), (priority.Cores+1)/2))
+	for host := range Host(len(n.config.Sites)) {
 		tap := &netlink.Tuntap{
 			LinkAttrs: netlink.LinkAttrs{Name: host.tap(), MasterIndex: n.bridge.Attrs().Index, TxQLen: -1},
 			Mode:      netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_NO_PI, NonPersist: true, Queues: 1,
@@ -57,12 +57,15 @@ func (n *Network) addWAN(ctx context.Context) error {
 			return err
 		}
 		in := &inlet{host: host, mac: host.farMAC(), tap: tap.Fds[0], fd: int(tap.Fds[0].Fd())}
-		w.inlets = append(w.inlets, in)
+		w := &threads[int(host)%len(threads)]
+		w.Config, w.inlets = n.config, append(w.inlets, in)
 		if err := errors.Join(unix.SetNonblock(in.fd, true), netlink.LinkSetTxQLen(tap, 20_000), n.steer(in.mac, host.tap())); err != nil {
 			return err
 		}
 	}
-	n.running.Go(func() { w.run(ctx) })
+	for _, w := range threads {
+		n.running.Go(func() { w.run(ctx) })
+	}
 	return nil
 }
 

@@ -28,6 +28,9 @@ func (n *node) mirror(ctx context.Context) error {
 		n.noteAilments(ctx, view)
 		n.view.Store(view)
 		n.store.NoteLevel(view.Level)
+		if voter := n.member.Load(); voter != nil {
+			voter.SetLeaderRank(view.LeaderRank(n.place()))
+		}
 		n.store.ShareWith(len(view.Servers))
 		close(n.changed)
 		n.changed = make(chan struct{})

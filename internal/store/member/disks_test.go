@@ -344,6 +344,17 @@ func TestResign(t *testing.T) {
 	storetest.Eventually(t, "another leads", func() bool { return s.Leader(t, s.client) != leader })
 }
 
+func TestTheLeadershipGoesToTheBestPlace(t *testing.T) {
+	s := newSite(t, 3)
+	best := s.Leader(t, s.client)%3 + 1
+	for i, node := range s.Nodes {
+		if i != best {
+			node.SetLeaderRank(1)
+		}
+	}
+	storetest.Eventually(t, "it leads", func() bool { return s.Leader(t, s.client) == best })
+}
+
 // A learner never campaigns, so it goes on naming a leader that has long stepped down.
 func TestALearnersStaleLeaderDoesNotHoldUpARestart(t *testing.T) {
 	s := newSite(t, 5)

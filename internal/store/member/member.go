@@ -193,6 +193,9 @@ func (m *Member) Resign(ctx context.Context) (err error) {
 	return err
 }
 
+// SetLeaderRank says how well the member's place suits the leader. The leadership passes to a member of a lower rank.
+func (m *Member) SetLeaderRank(rank int) { m.site.rank.Store(int32(rank)) }
+
 // describe returns the root's report and then the ledger's.
 func (m *Member) describe(context.Context, struct{}) (reports []report, _ error) {
 	for _, log := range m.logs {

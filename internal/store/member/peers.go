@@ -57,6 +57,8 @@ type report struct {
 	LastSync time.Duration `cbor:"210,keyasint,omitempty" level:"1"`
 	// History is nil from a release without headers.
 	History *history `cbor:"211,keyasint,omitempty" level:"1"`
+	// Rank is what SetLeaderRank was last given.
+	Rank int `cbor:"180,keyasint,omitempty" level:"1"`
 }
 
 // peers is what this process has heard from other members.
@@ -172,6 +174,7 @@ func (m *supervisor) report() (report, error) {
 	own.Unbroken = m.unbroken.Load()
 	if r := m.running(); r != nil {
 		own.ID, own.Running, own.History = r.id(), true, m.runsIn.Load()
+		own.Rank = int(m.rank.Load())
 		// A learner names its last leader for ever.
 		leader, _ := leaderOf(r)
 		if _, heard := m.peers.heardWithin(leader, recently); heard || leads(r) {
@@ -228,7 +231,8 @@ func (m *supervisor) liveFollowers(r server) []hearing {
 		}
 	}
 	slices.SortFunc(live, func(a, b hearing) int {
-		return cmp.Or(cmp.Compare(time.Since(a.at)/leaderSilence, time.Since(b.at)/leaderSilence), cmp.Compare(a.Sync, b.Sync))
+		return cmp.Or(cmp.Compare(time.Since(a.at)/leaderSilence, time.Since(b.at)/leaderSilence),
+			cmp.Compare(max(a.Sync, slowSync), max(b.Sync, slowSync)), cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Sync, b.Sync))
 	})
 	return live
 }

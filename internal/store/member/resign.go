@@ -15,7 +15,7 @@ const (
 	slowFor   = 2 * time.Second
 )
 
-// resign hands leadership to the live member with the quickest disk. It does nothing on a follower or a lone member.
+// resign hands leadership to the live member with a quick disk and the best place. It does nothing on a follower or a lone member.
 func (m *supervisor) resign(ctx context.Context) error {
 	r := m.running()
 	if r == nil || !leads(r) || len(voters(r.seats())) == 1 {
@@ -37,14 +37,19 @@ func (m *supervisor) resign(ctx context.Context) error {
 	return nil
 }
 
-// resignIfSlow keeps the leadership on a quick disk.
+// resignIfSlow keeps the leadership on a quick disk, and near the servers.
 func (m *supervisor) resignIfSlow(ctx context.Context, r server) {
 	for quick := time.Now(); clock.Pause(ctx, healthEvery); {
-		if !m.leadsSlowly(r) {
+		slow := m.leadsSlowly(r)
+		if !slow && !m.leadsFromAfar(r) {
 			quick = time.Now()
 		} else if time.Since(quick) > slowFor {
 			step, cancel := m.patiently(ctx)
-			m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))
+			if slow {
+				m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))
+			} else {
+				m.log.Info("store leader resigns in favour of a member in a better place")
+			}
 			if err := m.resign(step); err != nil && ctx.Err() == nil {
 				m.log.Warn("the store's leadership could not be passed on", "err", err)
 			}
@@ -52,6 +57,15 @@ func (m *supervisor) resignIfSlow(ctx context.Context, r server) {
 			quick = time.Now()
 		}
 	}
+}
+
+func (m *supervisor) leadsFromAfar(r server) bool {
+	rank := int(m.rank.Load())
+	if rank == 0 || !leads(r) {
+		return false
+	}
+	heirs := m.liveFollowers(r)
+	return len(heirs) > 0 && heirs[0].Rank < rank && heirs[0].Sync < slowSync
 }
 
 func (m *supervisor) leadsSlowly(r server) bool {

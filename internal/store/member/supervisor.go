@@ -40,6 +40,7 @@ type site struct {
 	book     SeatBook
 	health   health
 	paced    atomic.Pointer[pace]
+	rank     atomic.Int32
 	tasks    sync.WaitGroup
 }
 

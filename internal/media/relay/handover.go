@@ -11,7 +11,8 @@ import (
 // and the first order that the next holder gets, be it an answer, a hold or a hang-up, ends the old anchor's work.
 const (
 	// overlapTime is how long packets are handed back, from when each server sees the move.
-	overlapTime = 250 * time.Millisecond
+	// The owners see it up to one round trip later, and may then be waiting for a save.
+	overlapTime, overlapTrips = 250 * time.Millisecond, 4
 	// yieldTime bounds the last holder's part, since it takes no more orders and its anchors grow stale.
 	yieldTime = time.Second
 )
@@ -23,13 +24,13 @@ type handover struct {
 }
 
 // follow notes how a place has changed since the routes before.
-func (p *place) follow(before *place, routes *routes, now time.Duration) {
+func (p *place) follow(before *place, routes *routes, now, roundTrip time.Duration) {
 	switch {
 	case before == nil:
 	case before.epoch == p.epoch:
 		p.handover = before.handover
 	case before.epoch+1 == p.epoch && p.planned:
-		p.handover = handover{before.holder, now + overlapTime}
+		p.handover = handover{before.holder, now + overlapTime + overlapTrips*roundTrip}
 	}
 	if !routes.view.Live(p.handover.from.Incarnation) {
 		p.handover.from = link.Peer{}

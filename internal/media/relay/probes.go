@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -25,6 +26,8 @@ type prober struct {
 	mu    sync.Mutex
 	peers map[ident.Incarnation]*probed
 	next  time.Duration // Of the next round. Only the first thread uses it.
+	// longest is the longest round trip, as of the last Vitals.
+	longest atomic.Int64
 }
 
 type probed struct {
@@ -96,9 +99,12 @@ func (r *Relay) Vitals() media.Vitals {
 	vitals := media.Vitals{Links: map[ident.Incarnation]media.LinkQuality{}, Late: r.hunger.late.Load(), Starved: r.hunger.starved.Load()}
 	r.prober.mu.Lock()
 	defer r.prober.mu.Unlock()
+	var longest time.Duration
 	for inc, meter := range r.prober.peers {
+		longest = max(longest, meter.RoundTrip())
 		loss, bad := meter.Judge(r.now())
 		vitals.Links[inc] = media.LinkQuality{Loss: loss, RoundTrip: meter.RoundTrip(), Bad: bad, PeerStarved: meter.starved}
 	}
+	r.prober.longest.Store(int64(longest))
 	return vitals
 }

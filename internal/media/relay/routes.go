@@ -40,7 +40,7 @@ func (r *Relay) publishRoutes() {
 		if r.lapsed[address.Holder] {
 			p.holder = link.Peer{}
 		}
-		p.follow(before.place(ip), next, now)
+		p.follow(before.place(ip), next, now, time.Duration(r.prober.longest.Load()))
 		places[ip] = p
 	}
 	for ip, t := range r.tenures {

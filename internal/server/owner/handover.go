@@ -7,6 +7,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/server/part"
 	"stayline/internal/server/takeover"
 )
 
@@ -47,7 +48,7 @@ func (o *Owner) handOver(c *hosted) {
 		owned.LastAlive = began
 		offer := peer.Offer{Call: owned}
 		o.SendPeer(c.heir, peer.Message{Offer: &offer})
-		o.Loop.After(offerTime, func() {
+		o.Loop.After(o.Allow(offerTime, 1+part.WriteTrips), func() {
 			o.claim(takeover.Bid{Was: owned, Adopted: call.Adopted{Planned: true, LastAlive: began}, Done: func(bool) { o.offers-- }})
 		})
 	})

@@ -137,7 +137,7 @@ func (o *Owner) carryOut(st step) {
 func (o *Owner) ask(c *hosted, effects call.Effects) {
 	later := func(event call.Event) { o.Loop.Post(func() { o.feed(c, event) }) }
 	for _, phone := range effects.Locate {
-		if in := c.invite; in != nil && in.Located != nil && in.Located.Phone == phone && o.Now().Sub(in.At) < locatedLife {
+		if in := c.invite; in != nil && in.Located != nil && in.Located.Phone == phone && o.Now().Sub(in.At) < o.Allow(locatedLife, 3) {
 			later(call.Located{Phone: phone, Contacts: in.Located.Contacts})
 			in.Located = nil
 			continue

@@ -28,7 +28,8 @@ const (
 	// earlyCopies lies between the 1.5 s after which a request's third copy follows its first, and the 2 s that follow that.
 	earlyCopies = 1750 * time.Millisecond
 	// fenceTime is how long past its lease a lost server may take to be fenced.
-	fenceTime = 500 * time.Millisecond
+	// Between sites, the longer lease, an election and the write add fenceTrips.
+	fenceTime, fenceTrips = 500 * time.Millisecond, 8
 )
 
 // replaying keeps the ends' messages, each with its first arrival, for as long as they may not have reached an
@@ -124,7 +125,7 @@ func (r *Router) Settled() bool {
 		}
 	}
 	r.forgetKept()
-	return r.Now().Sub(r.soleAt) > r.Lease+fenceTime && !slices.ContainsFunc(r.kept, r.unanswered)
+	return r.Now().Sub(r.soleAt) > r.Allow(r.Lease+fenceTime, fenceTrips) && !slices.ContainsFunc(r.kept, r.unanswered)
 }
 
 // unanswered reports whether a message is a request within a dialog, whose only copy is here, and which its owner may

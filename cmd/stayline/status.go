@@ -29,9 +29,9 @@ func init() {
 				defer cmd.PrintErrf("The cluster is at level %d.\n", status.Level)
 			}
 			out := cmd.OutOrStdout()
-			columns, row := "NODE STATE STORE CALLS REGISTRATIONS ADDRESSES BUILD", nodeRow
+			columns, row := "NODE STATE STORE CALLS REGISTRATIONS ADDRESSES BUILD", func(n api.Node) []any { return nodeRow(n, status.Majority) }
 			if slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.Site+n.Rack != "" }) {
-				columns, row = columns+" SITE RACK", func(n api.Node) []any { return append(nodeRow(n), n.Site, n.Rack) }
+				columns, row = columns+" SITE RACK", func(n api.Node) []any { return append(nodeRow(n, status.Majority), n.Site, n.Rack) }
 			}
 			if err := printTable(out, columns, each(status.Nodes), row); err != nil || len(status.Trunks) == 0 {
 				return err
@@ -43,7 +43,11 @@ func init() {
 		}).Flags().BoolVar(&asJSON, "json", false, "print JSON")
 }
 
-func nodeRow(node api.Node) []any {
+func nodeRow(node api.Node, counted bool) []any {
+	var calls, registrations any = "unknown", "unknown"
+	if counted {
+		calls, registrations = node.Calls, node.Registrations
+	}
 	var role, build string
 	if node.StoreLeader {
 		role = "leader"
@@ -53,5 +57,5 @@ func nodeRow(node api.Node) []any {
 	if node.Self != nil {
 		build = node.Self.Build
 	}
-	return []any{node.Name, node.State, role, node.Calls, node.Registrations, strings.Trim(fmt.Sprint(node.Addresses), "[]"), build}
+	return []any{node.Name, node.State, role, calls, registrations, strings.Trim(fmt.Sprint(node.Addresses), "[]"), build}
 }

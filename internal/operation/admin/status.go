@@ -152,16 +152,20 @@ func trunkStates(snapshot *directory.Snapshot, view *cluster.View, majority bool
 			state.Problem = "no server works"
 		case trunk.Owner != 0 && !working[trunk.Owner] && trunk.Problem == "":
 			state.State, state.Problem = "unknown", "its server does not work"
-		case trunk.Registered:
+		case trunk.Registered && !allDown(trunk.Hosts):
 			state.State = "registered"
 		case !provisioned.Register && trunk.Problem == "" && len(trunk.Hosts) > 0:
-			if state.State = "unknown"; slices.ContainsFunc(trunk.Hosts, func(h cluster.TrunkHost) bool { return h.Health == cluster.HostUp }) {
+			if state.State = "unknown"; slices.ContainsFunc(trunk.Hosts, func(h cluster.TrunkHost) bool { return h.Health == cluster.HostUp && h.Answered }) {
 				state.State = "up"
 			}
 		}
 		states = append(states, state)
 	}
 	return states
+}
+
+func allDown(hosts []cluster.TrunkHost) bool {
+	return len(hosts) > 0 && !slices.ContainsFunc(hosts, func(h cluster.TrunkHost) bool { return h.Health != cluster.HostDown })
 }
 
 // warningsOf lists what an operator should know beyond the nodes' states.

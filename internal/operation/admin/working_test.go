@@ -17,6 +17,7 @@ import (
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 	"stayline/internal/store"
 )
 
@@ -53,6 +54,21 @@ func TestAServerWorksOnlyByItsWordOrItsHeartbeat(t *testing.T) {
 	expect("down", "down", true)
 	must(ledgertest.Submit(h.sessions[h.nodes[1].Incarnation], &ledger.Alive{At: time.Now().Add(time.Minute)}))
 	expect("serving", "unknown", false)
+}
+
+func TestATrunkWorksOnlyWhileItsCarrierIsKnownToAnswer(t *testing.T) {
+	snapshot := must(directory.Build(directory.File{Trunks: []directory.Trunk{{Name: "main", Host: "carrier.test"}}})).(*directory.Snapshot)
+	for want, trunk := range map[string]cluster.Trunk{
+		"unknown":    {Hosts: []cluster.TrunkHost{{}}},
+		"up":         {Hosts: []cluster.TrunkHost{{Answered: true}}},
+		"registered": {Registered: true, Hosts: []cluster.TrunkHost{{Health: cluster.HostSilent}}},
+		"down":       {Registered: true, Problem: "no host answers", Hosts: []cluster.TrunkHost{{Answered: true, Health: cluster.HostDown}}},
+	} {
+		view := &cluster.View{Trunks: map[string]cluster.Trunk{"main": trunk}}
+		if got := trunkStates(snapshot, view, true, map[ident.Incarnation]bool{1: true})[0].State; got != want {
+			t.Errorf("%+v is %s, not %s", trunk, got, want)
+		}
+	}
 }
 
 func TestANumberFindsPartiesAndNotIDs(t *testing.T) {

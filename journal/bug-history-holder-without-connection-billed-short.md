@@ -1,6 +1,6 @@
 # A holding phone that hangs up as its connection dies can be billed short
 
-**Open.**
+**The bill is the same, and its record now says how unsure it is:** 22.5 s short with a doubt of 33.3 s. See [the design](bills-from-evidence.md).
 
 **Found by** a model that tested the fixes of calls and had written none of them.
 

@@ -1,6 +1,6 @@
 # A holding phone that hangs up as the store returns can be billed short
 
-**Open.**
+**Fixed** by waiting for a third copy. See [the design](bills-from-evidence.md).
 
 **Found by** a model that tested the fixes of calls and had written none of them.
 

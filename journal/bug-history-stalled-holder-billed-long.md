@@ -1,6 +1,6 @@
 # A holding phone whose connection stalls is billed until its BYE gets through
 
-**Open.**
+**Fixed** by the probing that is weighed below. See [the design](bills-from-evidence.md). The script's errors went from 1.9 to 3.7 s to at most 0.6 s.
 
 **Found by** a model that tested the fixes of calls and had written none of them.
 

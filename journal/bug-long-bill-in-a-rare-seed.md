@@ -1,6 +1,6 @@
 # One seed in 200,000 gives a bill that is 1.02 s too long
 
-**Open.**
+**Fixed.** The three faults had nothing to do with it. An address took 0.6 s to go home, and its new holder marked a BYE as late without saying since when. See [the design](bills-from-evidence.md).
 
 **Found by** the simulation, in 200,000 usual seeds from 95000000 that no fix had seen. 40,000 harsh ones from 96000000 all passed. Both ran at 6966c96.
 

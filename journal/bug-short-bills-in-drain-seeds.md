@@ -27,7 +27,9 @@ Each test was seen to fail without its fix, but for those of 90101805, 90141176 
 **Wrong guesses.** The first two seeds were put down to the simulation's not counting received messages, as a real node does. In the second no message came at all. In the first one did, and was not recognised.
 Ignoring the silence of ends that are known to ignore OPTIONS was weighed and not built: in a real cut their bills would then be too long.
 
-## What is open
+## What was left
+
+83103003 is fixed: its record waited for a flush over the blocked link. See [the design](bills-from-evidence.md). 83100155 plays differently now, and was not traced.
 
 Three of 5,000 later drain seeds failed, and two still do. There was no time to try a fix for them.
 

@@ -1,6 +1,6 @@
 # A silent end that vanishes can be billed until a later fault
 
-**Fixed for a phone whose connection outlives the fault, and for an end that never connects again. Otherwise open.**
+**Fixed for a phone whose connection outlives the fault, and for an end that never connects again. Otherwise the record now says how unsure it is: see [the design](bills-from-evidence.md). An end on a connection that answers OPTIONS is also found gone within a second.**
 
 **Found by** a model that went through the narrowed promises.
 
@@ -19,6 +19,8 @@ An end that had hung up in the fault would also find its connection dead and mak
 
 ## What is open
 
+This section is as it stood before `doubt_ms`.
+
 The bill is still too long if the end has forgotten the call and is reached on a new connection, if it is a carrier on TCP or TLS that can still be reached, if the fault takes its fixed address, or if it lasts over 23 s.
 A BYE that was sent in the fault then dies, so the cluster gets the same from an end that vanished before the fault and from one that hung up in it. No rule can bill both within 1 s from the packets that there are. Neither way on was built:
 
@@ -31,4 +33,4 @@ Take two runs in which a silent end answers a probe at 0 s, and a fault at 25 s 
 Between 0 and 25 s it sends nothing in either, and afterwards it gives 481 in both. So the survivors have the same packets and the same stored call, and must write the same bill for lengths that are 24 s apart.
 The same holds for any two times between probes. Only a saved answer from every silent end at least every 2 s keeps the error within 1 s, which is the second way above.
 
-`go test -tags open ./internal/sim -run TestSilentEndOnAConnectionThatVanishesIsNotBilledUntilALaterFault` shows it. In the simulation no connection outlives a crash.
+`TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledRightOrWithADoubt` plays it. In the simulation no connection outlives a crash.

@@ -130,6 +130,14 @@ func endedIn(heard history.Time, ms int) change {
 	}
 }
 
+// doubted has the call and its leg billed with a doubt.
+func doubted(before change, ms, doubt int) change {
+	return func(h *history.History) {
+		before(h)
+		records(strings.ReplaceAll(callRecord("r1", "in", "t", ms, ms), `"billable_ms"`, fmt.Sprintf(`"doubt_ms":%d,"billable_ms"`, doubt)))(h)
+	}
+}
+
 // resigns has s3 send from 30.01 s, as its cut from the phones ends. It is then replaced by s2.
 func resigns(then change) change {
 	return func(h *history.History) {
@@ -382,6 +390,8 @@ var breaches = map[string][]change{
 		endedIn(40, 25000), endedIn(35, 23500), endedIn(35, 31500), listening("s1"),
 		func(h *history.History) { h.Legs[0].Answered, h.Legs[1].Ending = 40, history.TimedOut },
 	},
+	"P6: the true length is within a record's doubt": {endedIn(35, 25000), doubted(endedIn(35, 25000), 25000, 4000)},
+	"P6: a witnessed call has no doubt":              {doubted(records(good), 30000, 2000), doubted(listening("s1"), 30000, 2000)},
 	"P6: a carrier's leg is billed once, for its length": {
 		records(callRecord("r1", "in", "t", 30000, 20000)), records(good, callRecord("r2", "other", "t", 0, 30000)),
 	},
@@ -449,12 +459,12 @@ func TestEachBreachIsFound(t *testing.T) {
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
 		"the sample":                                   nothing,
-		"an answer just before an outage":              answeredBefore(10.2),
+		"an answer just before an outage":              doubted(answeredBefore(10.2), 25000, 5500),
 		"reconnections":                                reconnect(15),
-		"a hang-up that an outage hid":                 endedIn(35, 25000),
+		"a hang-up that an outage hid":                 doubted(endedIn(35, 25000), 25000, 5500),
 		"a holder that is replaced as its cut ends":    resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
 		"a call that ends as its target gives up":      targetGaveUp(28000),
-		"a hang-up whose anchors' server was down":     listening("s2"),
+		"a hang-up whose anchors' server was down":     doubted(listening("s2"), 25000, 5500),
 		"a carrier's audio at both ports as it moves":  copiedUntil(30, 1),
 		"an address that comes home as a drain begins": drainedSince(29.99),
 		"a lamp": lamp(2, 41, 3),

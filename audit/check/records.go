@@ -24,13 +24,18 @@ type record struct {
 	CallID            string     `json:"sip_call_id"`
 	Answered          *time.Time `json:"answered_at"`
 	Ended             time.Time  `json:"ended_at"`
-	Billable          int        `json:"billable_ms"`
-	Status            int
-	Silent            int `json:"silent_ms"`
-	Legs              []struct {
-		CallID   string `json:"sip_call_id"`
-		Billable int    `json:"billable_ms"`
+	bill
+	Status int
+	Silent int `json:"silent_ms"`
+	Legs   []struct {
+		CallID string `json:"sip_call_id"`
+		bill
 	}
+}
+
+type bill struct {
+	Billable int `json:"billable_ms"`
+	Doubt    int `json:"doubt_ms"`
 }
 
 // records checks P6 on the last listing, and that it agrees with every earlier one.
@@ -41,11 +46,11 @@ func (c *checker) records() {
 		return
 	}
 	final := listings[len(listings)-1].items
-	byID, byCaller, byLeg := map[string]record{}, map[string][]record{}, map[string][]int{}
+	byID, byCaller, byLeg := map[string]record{}, map[string][]record{}, map[string][]bill{}
 	for _, r := range final {
 		byID[r.ID], byCaller[r.CallID] = r, append(byCaller[r.CallID], r)
 		for _, leg := range r.Legs {
-			byLeg[leg.CallID] = append(byLeg[leg.CallID], leg.Billable)
+			byLeg[leg.CallID] = append(byLeg[leg.CallID], leg.bill)
 		}
 	}
 	for _, listing := range listings {
@@ -113,6 +118,8 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 		if r.Answered == nil || !c.lasted(call, r.Billable, end) {
 			c.broken("P6: a record has the call's length", call.Over, "%s lasted %.3f s; record %s (%s) has %d ms",
 				c.describe(caller.ID), float64(call.Over-caller.Answered), r.ID, r.Cause, r.Billable)
+		} else {
+			c.doubt(call, caller, r.bill, end)
 		}
 	}
 }
@@ -140,10 +147,30 @@ func (c *checker) answering(call history.Call) history.Span {
 }
 
 // carrierLeg checks that a carrier's dialog is in one record, for as long as the call or as the carrier saw it.
-func (c *checker) carrierLeg(call history.Call, leg history.Leg, billed []int) {
+func (c *checker) carrierLeg(call history.Call, leg history.Leg, billed []bill) {
 	end := history.Span{From: min(call.Over, leg.To), To: leg.To}
-	if len(billed) != 1 || !c.lasted(call, billed[0], end) {
+	if len(billed) != 1 || !c.lasted(call, billed[0].Billable, end) {
 		c.broken("P6: a carrier's leg is billed once, for its length", leg.To, "%s lasted %.3f s and is billed %v ms", c.describe(leg.ID), float64(leg.To-leg.Answered), billed)
+	} else {
+		c.doubt(call, leg, billed[0], end)
+	}
+}
+
+// doubt checks that whatever a fault excuses in a bill is within its doubt, and that it has none where the cluster could know.
+func (c *checker) doubt(call history.Call, leg history.Leg, b bill, end history.Span) {
+	start, billed := c.answering(call), history.Time(b.Billable)/1000
+	slack := max(history.Time(b.Doubt)/1000, billingError) + c.stalled(history.Span{From: end.From, To: end.To + billingError})
+	least, most := end.From-max(leg.Answered, c.callers[call.ID].Answered), end.To-start.From
+	if billed < least-slack || billed > most+slack {
+		c.broken("P6: the true length is within a record's doubt", end.To, "%s lasted %.3f s and is billed %+v", c.describe(leg.ID), float64(least), b)
+	}
+	faults := c.faultsIn(end)
+	// Audio that stops just as an outage begins may have been cut off by that.
+	hides := func(f history.Fault) bool {
+		return !f.Outage || !c.witnessed(call, f) || end.From < f.From+billingError
+	}
+	if b.Doubt > 0 && !c.troubled(start) && (!c.troubled(end) || len(faults) > 0 && !slices.ContainsFunc(faults, hides)) {
+		c.broken("P6: a witnessed call has no doubt", end.To, "%s is billed %+v", c.describe(leg.ID), b)
 	}
 }
 

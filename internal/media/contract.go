@@ -186,7 +186,8 @@ type Report struct {
 	Quiet time.Duration `cbor:"6,keyasint,omitempty"`
 	// Began is how long before At the first came.
 	Began time.Duration `cbor:"11,keyasint,omitempty"`
-	// Listened is for how long before At the holder would have had any packet. The relay leaves it to its server.
+	// Listened is how long before At the time began in which the holder would have had any packet, and which outlasted
+	// the last. The relay leaves it to its server.
 	Listened time.Duration `cbor:"100,keyasint,omitempty" level:"1"`
 	// Packets and Lost count since the last report.
 	Packets uint32        `cbor:"7,keyasint,omitempty"`

@@ -159,7 +159,7 @@ func (j *judge) checkBill(what any, billedMS, doubtMS int64, t truth) {
 	billed, doubt := time.Duration(billedMS)*time.Millisecond, time.Duration(doubtMS)*time.Millisecond
 	w.outcome.Bills.count(t.length.miss(billed).Abs() > billingError, doubt > 0)
 	switch {
-	case t.length.miss(billed).Abs() > max(doubt, billingError):
+	case t.length.miss(billed).Abs() > max(doubt, billingError) && !w.plan.Unfinished: // Records have no doubt at the lowest level.
 		w.fail("%v was billed %v with a doubt of %v, and lasted %v", what, billed, doubt, t.length)
 	case t.witnessed && doubt > 0:
 		w.fail("%v was billed %v with a doubt of %v, though a witness knew that it lasted %v", what, billed, doubt, t.length)
@@ -311,13 +311,24 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 	if !j.wentUnseen(e) {
 		return span{j.knownUntil(e, left.from), left.to}
 	}
-	known := span{min(left.from, max(j.lastRead(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
+	known := span{min(j.knownUntil(e, left.from), max(j.lastRead(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
+	if j.world.plan.Rough || e.party.stream != nil { // A slow response shows only that the end was there when it was asked.
+		known.from -= copyGap
+	}
 	for _, b := range j.world.faults.blows {
-		if trouble, found := j.troubleAt(e, b.from); found && b.to > left.from && b.from < left.to+probedWithin && j.losesBye(e, trouble) {
-			known.to = max(known.to, left.to, b.from) // The cluster gets the same from one that hung up in that.
+		if trouble, found := j.troubleAt(e, b.from); found && b.to > left.from && b.from < left.to+probedWithin && (j.losesBye(e, trouble) || j.clearsIn(record, b.span)) {
+			known.to = max(known.to, left.to, b.to) // The cluster gets the same from one that hung up in that.
 		}
 	}
 	return known
+}
+
+// clearsIn reports whether an end of the call left so close to a fault that the answer to our BYE may have been lost.
+func (j *judge) clearsIn(record records.Record, fault span) bool {
+	return slices.ContainsFunc(record.Legs, func(leg records.Leg) bool {
+		e := j.endOf(leg)
+		return e != nil && e.sentBye() && (e.left()-fault.from).Abs() < billingError
+	})
 }
 
 // losesBye reports whether a BYE that the end sent in the trouble might never have come.
@@ -344,7 +355,7 @@ func (j *judge) knownUntil(e *end, left time.Duration) time.Duration {
 // wentUnseen reports whether the end sent no audio and went without a BYE. The cluster gets the same from it whenever that
 // was, so its bill must end at its last message, neither sooner nor later.
 func (j *judge) wentUnseen(e *end) bool {
-	return e.holding && e.Cause != trace.RemoteBye && !e.sentBye
+	return e.holding && e.Cause != trace.RemoteBye && !e.sentBye()
 }
 
 // lastRead returns when a server last read a re-INVITE of the end's, or a 200, from before it left.

@@ -42,6 +42,8 @@ func TestHarshSeeds(t *testing.T) { playSeeds(t, DrawHarsh, (*seedCount+4)/5) }
 // So does a seed of drains.
 func TestDrainSeeds(t *testing.T) { playSeeds(t, DrawDrains, (*seedCount+9)/10) }
 
+func TestSilentSeeds(t *testing.T) { playSeeds(t, DrawSilent, (*seedCount+9)/10) }
+
 // The other seeds have longer leases. Faults that are drawn around a lease's length shrink with it.
 func TestSeedsAtTheDefaultLease(t *testing.T) {
 	playSeeds(t, func(seed uint64) Plan {

@@ -61,9 +61,9 @@ type end struct {
 	dismissedAt time.Duration // When the operator hung its call up.
 	confirmedAt time.Duration
 	severed     bool
-	sentBye     bool
-	holding     bool // Its hold was accepted, and it has not asked to resume.
-	muted       bool // It sends no audio, though its description says that it does.
+	byeIn       string // The dialog of its last BYE.
+	holding     bool   // Its hold was accepted, and it has not asked to resume.
+	muted       bool   // It sends no audio, though its description says that it does.
 	mutedAt     time.Duration
 	previewing  bool // It is a caller that sends audio to the anchor of its early media.
 }

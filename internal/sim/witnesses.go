@@ -22,7 +22,7 @@ func (j *judge) answerWitnessed(e *end) bool {
 func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
 	left := j.leaving(e, record)
 	around := span{min(left.from, record.EndedAt.Sub(epoch)), left.to + unsavedTime}
-	if (e.sentBye || e.Cause == trace.RemoteBye) && !j.disturbedIn(e, around) {
+	if (e.sentBye() || e.Cause == trace.RemoteBye) && !j.disturbedIn(e, around) {
 		return true
 	}
 	if j.passesForCut(e) {
@@ -71,6 +71,11 @@ func (p *party) noteBye(data []byte) {
 		return
 	}
 	for _, e := range p.stage.world.street.ends {
-		e.sentBye = e.sentBye || e.party == p && bytes.Contains(data, []byte(e.DialogID()))
+		if e.party == p && bytes.Contains(data, []byte(e.DialogID())) {
+			e.byeIn = e.DialogID()
+		}
 	}
 }
+
+// sentBye leaves out one for a dialog that was replaced.
+func (e *end) sentBye() bool { return e.byeIn == e.DialogID() }

@@ -72,8 +72,9 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		return
 	}
 	method := res.CSeq().MethodName
+	s.Life.Replied(res.CSeq().SeqNo, dialogFailed(res.StatusCode))
 	if res.StatusCode == sipgo.StatusTrying {
-		s.Life.Trying(res.CSeq().SeqNo)
+		s.Life.Trying()
 	} else if !dialogFailed(res.StatusCode) {
 		s.Path.Found()
 		if showsEnd(res) {

@@ -54,8 +54,8 @@ func (e *Evidence) AnswerArrived(a Arrival) {
 	if !e.Answer.undated && !a.At.Before(e.Answer.Given) {
 		return
 	}
-	e.Answer = Answer{Given: a.At, Shown: a.At}
-	if a.Late || a.Stream || a.MayBeThird || e.Back().Sub(a.At).Abs() < LongOutage { // Else a server took it that was running.
+	e.Answer = Answer{Given: a.At, Shown: a.At, Delay: max(0, e.Answer.Delay-e.Answer.Given.Sub(a.At))}
+	if a.Late || a.Stream || a.MayBeThird {
 		e.Answer.late = &a
 		e.allowForDelay()
 	}
@@ -72,8 +72,10 @@ func (e *Evidence) allowForDelay() {
 		missed = a.At.Add(-thirdCopy)
 	}
 	for _, l := range slices.Backward(append(slices.Clip(e.signal), lapse{Outage: a.After})) {
-		if l.To.After(e.rang) && (a.Stream || missed.Sub(l.To) < byeCopies) {
-			lower(&missed, txn.Latest(l.From, e.rang))
+		// The gaps between copies double, and the network may lose one more.
+		backOff := min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
+		if l.To.After(e.rang) && (a.Stream || missed.Sub(l.To) < backOff) {
+			lower(&missed, txn.Latest(l.From.Add(-datingError), e.rang))
 		}
 	}
 	e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(missed))

@@ -14,6 +14,7 @@ type audio struct {
 	unheardAt time.Time // The date of the last report of a holder that had had nothing.
 	lastAt    time.Time // Of the last packet that this owner was told of.
 	brokeAt   time.Time // Of the last packet before the latest stop, even if the audio is back.
+	pausedAt  time.Time // The same for the stop before that.
 	// lapses may have lost a report, or have left an anchor that knows nothing of earlier packets.
 	lapses lapses
 
@@ -38,6 +39,9 @@ func (h *hearing) witnessed(at time.Time) bool { return !h.since.After(at) }
 
 func (a *audio) hear(h hearing) {
 	if raise(&a.lastAt, h.last); !h.flowing {
+		if !a.brokeAt.IsZero() && h.last.Sub(a.brokeAt).Abs() > closeEnough {
+			raise(&a.pausedAt, txn.Earliest(h.last, a.brokeAt))
+		}
 		raise(&a.brokeAt, h.last)
 	}
 	if !h.at.Before(a.latest.at) {
@@ -94,9 +98,10 @@ func (a *audio) quiet() bool {
 	return a.expected && (unheard || !a.stoppedAt().IsZero())
 }
 
-// witnessedStop reports whether the anchor would have had any packet that followed the last. A holder may not know at once
-// that it is cut off, so only a report from after a lapse can say so of a stop near that.
+// witnessedStop reports whether the anchor would have had any packet that followed the last, and had seen no pause. A holder
+// may not know at once that it is cut off, so only a report from after a lapse can say so of a stop near that.
 func (a *audio) witnessedStop() bool {
 	h := &a.latest
-	return h.witnessed(h.last) && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < Precision && l.To.After(h.at) })
+	paused := a.pausedAt.After(txn.Latest(a.heldAt, h.since))
+	return h.witnessed(h.last) && !paused && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < Precision && l.To.After(h.at) })
 }

@@ -12,7 +12,7 @@ const (
 	thirdCopy, fourthCopy = 3 * txn.T1, 7 * txn.T1
 	// copySlack is how far an end's timer and the network may shift a copy, if one gap alone is to date a BYE.
 	copySlack = 50 * time.Millisecond
-	// runSlack is the same for two gaps in a row, which chance does not give.
+	// runSlack is how late a copy may be if two gaps in a row date it, which chance hardly gives.
 	runSlack = 400 * time.Millisecond
 	// tryingTime allows for the 200 ms in which an end responds to an INVITE (RFC 3261 §17.2.1), and a round trip.
 	tryingTime = 300 * time.Millisecond
@@ -50,7 +50,7 @@ func (e *Evidence) outlasted(a *Arrival) bool {
 func (e *Evidence) dates(a *Arrival) bool {
 	touch, lostAt, back := e.Touch(), e.lost().at, e.Back()
 	// It follows, on one connection, a response to a request from after every outage.
-	if a.InOrder && touch == Interrupted && e.tried.After(back) && (!a.Late || a.At.Sub(e.tried) < a.Calm) && !a.Detoured {
+	if a.InOrder && touch != InTouch && e.tried.After(back) && !e.tried.Before(e.ignored) && (!a.Late || a.At.Sub(e.tried) < a.Calm) && !a.Detoured {
 		return true
 	}
 	// A datagram that came well before an outage ended was taken by a server that was running. One from an end that was
@@ -111,7 +111,7 @@ func (e *Evidence) hungUpAt() time.Time {
 func (e *Evidence) sentBy(a *Arrival) time.Time {
 	switch stalled := a.Stream && txn.Due(e.bye.stalledAt, a.At); {
 	case stalled && a.At.Sub(e.bye.stalledAt) > tryingTime:
-		return e.Seen
+		return txn.Latest(e.Seen, e.tried)
 	case stalled || a.MayBeThird: // Or it came at once. The middle halves the error, and its audio may tell more.
 		return a.At.Add(-thirdCopy / 2)
 	}
@@ -127,16 +127,13 @@ var tellingGaps = [...]struct{ gap, age time.Duration }{{txn.T1, 0}, {2 * txn.T1
 // datedByCopies returns when the BYE was first sent, if the gaps between its copies say so.
 func (b *bye) datedByCopies() (sent time.Time) {
 	first := b.first()
-	follows := func(n int, gap, slack time.Duration) bool {
-		return n < len(b.copies) && (b.copies[n].At.Sub(first.At)-gap).Abs() < slack
-	}
 	for _, g := range tellingGaps {
 		// A copy that was dated at a thaw is taken at once, and the next may follow by any gap.
-		if follows(1, g.gap, copySlack) && (first.readAtOnce() || g.gap == txn.T1 && b.takenAt.Sub(first.At) >= txn.T1) {
+		if b.follows(1, g.gap, copySlack) && (first.readAtOnce() || g.gap == txn.T1 && b.takenAt.Sub(first.At) >= txn.T1) {
 			sent = first.At.Add(-g.age)
 		}
 	}
-	if sent.IsZero() && follows(1, txn.T1, runSlack) && follows(2, thirdCopy, runSlack) {
+	if sent.IsZero() && b.follows(1, txn.T1, runSlack) && b.follows(2, thirdCopy, runSlack) {
 		sent = first.At
 	}
 	if txn.Due(b.disownedAt, sent.Add(-closeEnough)) { // The end had gone before, so the network made a copy.
@@ -145,10 +142,19 @@ func (b *bye) datedByCopies() (sent time.Time) {
 	return sent
 }
 
+// follows reports whether a copy came that long after the first, or less than the slack later.
+func (b *bye) follows(n int, gap, slack time.Duration) bool {
+	if n >= len(b.copies) {
+		return false
+	}
+	late := b.copies[n].At.Sub(b.copies[0].At) - gap
+	return late > -copySlack && late < slack
+}
+
 // lastTelling returns until when a copy may come that dates the BYE at or after the given time, or zero if none can.
 func (b *bye) lastTelling(least time.Time) (last time.Time) {
 	first := b.first()
-	mayRun := len(b.copies) == 1 || len(b.copies) == 2 && (b.copies[1].At.Sub(first.At)-txn.T1).Abs() < runSlack
+	mayRun := len(b.copies) == 1 || len(b.copies) == 2 && b.follows(1, txn.T1, runSlack)
 	if mayRun && !first.At.Before(least) {
 		last = first.At.Add(thirdCopy + runSlack)
 	}

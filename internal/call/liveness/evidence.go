@@ -49,7 +49,7 @@ type Evidence struct {
 	// These rise. Each is when the last request was made that
 	echoed  time.Time // was OPTIONS and got a 200,
 	crossed time.Time // showed that signalling works both ways,
-	tried   time.Time // or got 100 Trying on the end's present connection.
+	tried   time.Time // or got any response on the end's present connection.
 	// These rise too: when the end was last found unresponsive, and the last such finding that it has got over.
 	ignored, recovered time.Time
 

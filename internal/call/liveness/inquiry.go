@@ -86,7 +86,7 @@ func (q *inquiry) part(how parting, next stage) {
 // Leave opens the bill of an answered end that is being taken out of its call.
 func (w *Watch) Leave(now time.Time) {
 	w.GoneBy, w.inquiry = now, &inquiry{due: now.Add(billPatience)}
-	if w.stoppedBefore(now) && !w.probes.overdueAt.IsZero() {
+	if w.bye.stalledAt = w.pulse.missedAt(now); w.stoppedBefore(now) && !w.probes.overdueAt.IsZero() {
 		w.bye.stalledAt = w.probes.overdueAt.Add(-probePatience)
 	}
 	w.probes.overdueAt = time.Time{}

@@ -133,14 +133,14 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"its BYE, behind its 100 Trying on a connection", 26, func(s *story) {
 			s.outage(20, 24)
 			s.ask(25)
-			s.Trying(s.seq)
+			s.Replied(s.seq, false)
 			s.Leave(at(26))
 			s.hungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
 		}},
 		{"the outage, if that BYE comes on another connection", 20, func(s *story) {
 			s.outage(20, 24)
 			s.ask(25)
-			s.Trying(s.seq)
+			s.Replied(s.seq, false)
 			s.Sever()
 			s.Leave(at(26))
 			s.hungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})

@@ -16,8 +16,8 @@ const (
 	AudibleFor = 3 * media.ReportEvery
 	// An end whose audio stops for the first time is asked at once, and one that is known to pause after probePaused.
 	probePaused = 10 * time.Second
-	// probeRerouted keeps the bill of a silent end right, although its BYE may go to an address that is gone.
-	probeRerouted = 700 * time.Millisecond
+	// probeOften keeps the bill of a silent end right, although its BYE may go to an address that is gone, or wait in its connection.
+	probeOften = 700 * time.Millisecond
 	// reportGrace is how long after a short outage the anchor has to report audio, which makes a probe needless.
 	reportGrace = 300 * time.Millisecond
 	// probePatience allows for one lost copy of a probe or of its answer.
@@ -34,6 +34,7 @@ type probes struct {
 	last, previous     question
 	unanswered         Request // It is kept until it has had a response.
 	insisting          bool    // The next request is a probe that the end must answer.
+	pulsing            bool    // The next OPTIONS is a pulse.
 	deciding           bool    // Such a probe has been made, and the end has given no sign since.
 	overdueAt          time.Time
 	unsent             bool // That probe may be waiting for the store.
@@ -62,6 +63,9 @@ type Request struct {
 func (w *Watch) AskedLightly(seq uint32, now time.Time) {
 	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now}
 	w.probes.againAt, w.probes.unanswered = time.Time{}, Request{seq, now}
+	if w.probes.pulsing {
+		w.probes.pulsing, w.pulse.seq, w.pulse.sentAt = false, seq, now
+	}
 }
 
 // Asked notes that a request with a new CSeq is being sent to the end.
@@ -140,6 +144,9 @@ func (w *Watch) probeDue(sparing bool) time.Time {
 	case w.audio.expected && asked.Before(reportsBack): // No report says that its audio goes on.
 		return flowedUntil.Add(2 * media.StopNoticed)
 	}
+	if w.pulses(sparing) {
+		return txn.Latest(w.Seen, asked).Add(probeOften)
+	}
 	return txn.Latest(w.Seen, asked).Add(w.probeWait(sparing))
 }
 
@@ -148,7 +155,7 @@ func (w *Watch) probeWait(sparing bool) time.Duration {
 	case w.audio.flowing(): // Its reports should come long before that.
 		return ProbeAfter
 	case w.Rerouted && !sparing:
-		return probeRerouted
+		return probeOften
 	case w.Rerouted:
 		return probePaused
 	case w.probes.waited > 0 || !w.audio.quiet():
@@ -162,10 +169,15 @@ func (w *Watch) probeWait(sparing bool) time.Duration {
 // Probe notes that a probe is being sent, and reports whether it should be a re-INVITE rather than OPTIONS.
 func (w *Watch) Probe(sparing bool) (reinvite bool) {
 	p, wait := &w.probes, w.probeWait(sparing)
-	if p.waited += wait; p.waited < probesPerReinvite*max(wait, probePaused) && (!p.acceptsAny || !w.Rerouted) {
+	if p.pulsing = w.pulses(sparing); p.pulsing {
+		p.waited += probeOften
+	} else {
+		p.waited += wait
+	}
+	if p.waited < probesPerReinvite*max(wait, probePaused) && (!p.acceptsAny || !w.Rerouted) {
 		return false
 	}
-	p.waited, p.insisting = 0, true
+	p.waited, p.insisting, p.pulsing = 0, true, false
 	return true
 }
 
@@ -173,14 +185,20 @@ func (w *Watch) Probe(sparing bool) (reinvite bool) {
 // unanswered is the end Unresponsive, since some ignore OPTIONS. Audio that has come meanwhile is answer enough,
 // unless it is the end's new connection that is in question.
 func (w *Watch) Insist() (reinvite bool) {
+	if !w.pulse.sentAt.IsZero() && w.pulse.seq == w.probes.last.seq && w.Touch() == InTouch {
+		return false
+	}
 	w.probes.insisting = w.Missing() || w.Severed && w.Touch() == Unresponsive || !w.audio.flowing() || w.probes.last.at.Sub(w.audio.lastAt) > closeEnough
 	return w.probes.insisting
 }
 
 // Trying takes a 100 Trying. It may be a proxy's and so proves nothing, but the way to the end is open.
-func (w *Watch) Trying(seq uint32) {
-	if w.probes.overdueAt = (time.Time{}); w.probes.last.seq == seq {
-		w.tried = w.probes.last.at
+func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
+
+// Replied takes any response, and whether it says that the end is gone.
+func (w *Watch) Replied(seq uint32, gone bool) {
+	if w.pulse.replied(seq); w.probes.last.seq == seq && !gone {
+		raise(&w.tried, w.probes.last.at)
 	}
 }
 

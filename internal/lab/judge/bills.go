@@ -9,7 +9,7 @@ import (
 	"stayline/internal/lab/trace"
 )
 
-// The limits of docs/call-records.md, "Known errors".
+// The limits of docs/call-records.md, "Doubt".
 const (
 	billingError = time.Second
 	// lostCopies is how late a BYE or a 200 is whose first two copies the network lost.
@@ -27,6 +27,7 @@ type trouble struct{ from, to trace.Time }
 
 // judgeBill holds a record to the billing rule. No fault excuses too much, unless it took both an end's BYE and then
 // the owner that would have missed the end. Too little is excused only for the trouble in which the call began or ended.
+// Whatever is so excused must be within the record's doubt.
 func (j *judge) judgeBill(c *call) {
 	billed := time.Duration(c.records[0].BillableMS) * time.Millisecond
 	if c.Answered != 0 && (c.Ended == 0 || c.Joined) {
@@ -39,12 +40,14 @@ func (j *judge) judgeBill(c *call) {
 	}
 	const text = "%v ended at %v after %v, and was billed for %v"
 	j.worst(scenario.RecordError, (billed - talked).Abs(), text, c, c.Ended, talked.Round(time.Millisecond), billed)
-	slack := billingError + j.signalLate
+	slack := j.signalLate
 	if j.scenario.Network.EndpointLoss > 0 {
 		slack += lostCopies
 	}
-	if billed < least-slack || billed > most+slack {
+	if billed < least-billingError-slack || billed > most+billingError+slack {
 		j.count(scenario.WrongBills, text, c, c.Ended, talked.Round(time.Millisecond), billed)
+	} else if c.Answered != 0 {
+		j.judgeDoubt(c, (billed - talked).Abs(), slack)
 	}
 }
 

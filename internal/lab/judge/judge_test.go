@@ -133,6 +133,9 @@ var broken = []doctored{
 		y.ends[localEnd].Ended, y.ends[movedEnd].Ended = at(60), at(65)
 		y.hangUp(60, 65)
 	}},
+	{"short in a fault, without a doubt", scenario.WrongBills, func(y *story) { y.hangUp(18, 10) }},
+	{"short by more than its doubt", scenario.WrongBills, func(y *story) { y.hangUp(18, 10); y.observed.Records[0].DoubtMS = 7000 }},
+	{"a doubt without a fault", scenario.WrongBills, func(y *story) { y.hangUp(60, 60); y.observed.Records[0].DoubtMS = 2000 }},
 	{"underbilled", scenario.WrongBills, func(y *story) { y.hangUp(60, 58.9) }},
 	{"billed for a fault after hanging up in it", scenario.WrongBills, func(y *story) { y.hangUp(12, 13.1) }},
 	{"not billed for the time before a fault", scenario.WrongBills, func(y *story) { y.hangUp(12, 4.5) }},
@@ -217,7 +220,7 @@ func TestMissedGoalsAreOnlyReported(t *testing.T) {
 		{"bystander's gap", scenario.BystanderGap, func(y *story) { y.gap(bystanderEnd, 10, 10.1) }},
 		{"slow set-up", scenario.SetupP99, func(y *story) { y.calls[1].Setup = time.Second }},
 		{"503 during a takeover", scenario.RefusedShare, func(y *story) { y.refuse(10.1, 503) }},
-		{"time in doubt is not billed", scenario.RecordError, func(y *story) { y.hangUp(18, 10) }},
+		{"time in doubt is not billed", scenario.RecordError, func(y *story) { y.hangUp(18, 10); y.observed.Records[0].DoubtMS = 8500 }},
 	} {
 		y := newStory(t)
 		tc.doctor(y)

@@ -4,7 +4,9 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/call"
 	"stayline/internal/media"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -25,7 +27,7 @@ type Hearing struct {
 	stopped   map[netip.AddrPort]bool // In the suspension.
 	stoppedAt time.Time               // The last packet of the last of those.
 	cutAt     time.Time               // Zero unless a cut is suspected.
-	backAt    time.Time               // When audio was first reported after the last.
+	lastCut   call.Outage             // Until audio was reported again.
 }
 
 // NewHearing returns that of a server which has not been suspended.
@@ -33,21 +35,25 @@ func NewHearing(outages *Outages) *Hearing {
 	return &Hearing{outages: outages, stopped: map[netip.AddrPort]bool{}}
 }
 
-// Since takes each report, and returns the end of the last such time.
+// Since takes each report, and returns the end of the last such time to have begun by its last packet.
 func (h *Hearing) Since(r *media.Report) time.Time {
-	switch last := r.At.Add(-r.Quiet); {
-	case r.Flowing():
+	last := r.At.Add(-r.Quiet)
+	if r.Flowing() || r.Heard && !h.stopped[r.Anchor] {
 		h.noteAudio(r, last)
-	case r.Heard:
+	}
+	if r.Heard && !r.Flowing() && r.Quiet < 2*media.StopNoticed { // Later reports only repeat it.
 		h.noteStop(r.Anchor, last)
 	}
-	if !h.cutAt.IsZero() {
-		return r.At
-	}
-	if !h.outages.Suspended() {
+	if h.cutAt.IsZero() && !h.outages.Suspended() {
 		clear(h.stopped)
 	}
-	return h.backAt
+	switch listened := last.Add(media.StoppedAfter); {
+	case txn.Due(h.cutAt, listened):
+		return r.At
+	case txn.Due(h.lastCut.From, listened):
+		return h.lastCut.To
+	}
+	return time.Time{}
 }
 
 func (h *Hearing) noteStop(anchor netip.AddrPort, last time.Time) {
@@ -67,7 +73,7 @@ func (h *Hearing) noteAudio(r *media.Report, last time.Time) {
 		return
 	}
 	if !wentOn && last.Sub(h.cutAt) >= briefCut {
-		h.backAt = last
+		h.lastCut = call.Outage{From: h.cutAt, To: last}
 	}
 	h.cutAt = time.Time{}
 }

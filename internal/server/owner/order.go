@@ -84,14 +84,16 @@ func (o *Owner) sendInOrder(c *hosted, message call.Message) {
 // afterRequests runs then once no request of a call that is over can still be on its way to a holder. When the call has
 // left the store, any server may answer a stray 200 with a BYE.
 func (o *Owner) afterRequests(c *hosted, then func()) {
-	ahead := c.findLane(func(l *lane) bool {
-		return l.waits() || l.unanswered != nil && o.mayTrail(l, netip.Addr{})
-	})
+	ahead := o.laneAhead(c)
 	if ahead == nil {
 		then()
 		return
 	}
 	o.afterFlush(c, ahead, func() { o.afterRequests(c, then) })
+}
+
+func (o *Owner) laneAhead(c *hosted) *lane {
+	return c.findLane(func(l *lane) bool { return l.waits() || l.unanswered != nil && o.mayTrail(l, netip.Addr{}) })
 }
 
 func (o *Owner) afterFlush(c *hosted, l *lane, then func()) {

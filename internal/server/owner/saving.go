@@ -25,6 +25,18 @@ func (o *Owner) save(steps ...step) {
 	})
 }
 
+// remove saves a call's last step. If that must wait, the record goes ahead of it, since an heir could not give the same.
+func (o *Owner) remove(last step) {
+	c := last.call
+	if last.effects.Record == nil || o.laneAhead(c) == nil {
+		o.afterRequests(c, func() { o.save(last) })
+		return
+	}
+	recorded := c.outcome(call.Effects{Record: last.effects.Record}, o.View.Level)
+	last.effects.Record = nil
+	o.commit([]step{recorded}, func(step, cluster.Owned) { o.remove(last) })
+}
+
 // commit calls done for each call once the write is acknowledged. A call whose write fails is dropped.
 func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 	if o.halt(steps...) {

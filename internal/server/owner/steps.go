@@ -102,7 +102,7 @@ func (o *Owner) apply(st step) {
 	switch {
 	case o.halt(st):
 	case st.saves && st.effects.Done:
-		o.afterRequests(st.call, func() { o.save(st) })
+		o.remove(st)
 	case st.saves:
 		o.save(st)
 	default:

@@ -124,8 +124,16 @@ func TestEachMutantIsCaught(t *testing.T) {
 			if output, err := test(); err != nil {
 				t.Fatalf("the test fails with nothing taken out:\n%s", output)
 			}
-			output, _ := test("-overlay=" + overlay(t, mutant.cuts))
-			reason := regexp.MustCompile(`_test\.go:\d+: .*(` + mutant.why + `).*`).Find(output)
+			tries := [][]string{nil}
+			if mutant.test == "Seeds$" { // The first few seeds catch most.
+				tries = [][]string{{"-seeds=100"}, nil}
+			}
+			var output, reason []byte
+			mutated := "-overlay=" + overlay(t, mutant.cuts)
+			for ; reason == nil && len(tries) > 0; tries = tries[1:] {
+				output, _ = test(append([]string{mutated}, tries[0]...)...)
+				reason = regexp.MustCompile(`_test\.go:\d+: .*(` + mutant.why + `).*`).Find(output)
+			}
 			if !strings.Contains(string(output), "--- FAIL") || reason == nil {
 				t.Fatalf("not caught as expected:\n%.4000s", output)
 			}

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/address"
+	"stayline/internal/media/relay"
 	"stayline/internal/server/health"
 )
 
@@ -74,6 +75,7 @@ func (in *incarnation) openMover() (err error) {
 		stored := n.view.Load().Addresses[ip]
 		return stored.Holder == in.self.Incarnation || stored.Giver == in.self.Incarnation
 	}
+	settings.OnArrived = func(ip netip.Addr) { in.loop.Hurry(func() { in.server.Arrived(ip) }) }
 	if settings.Interface != "" {
 		settings.Link, err = address.WatchLink(in.ctx, settings.Interface, func() {
 			n.log.Warn("the interface of the service addresses has been deleted; giving up the lease", "interface", settings.Interface)
@@ -125,4 +127,20 @@ func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.mover.Release(ip)
 	in.registrarLoop.Post(func() { in.registrar.Release(ip) })
 	in.lampLoop.Post(func() { in.lamps.Release(ip) })
+}
+
+// drawingAhead is a holder.Network that passes the audio of an address which has come early on to its holder.
+type drawingAhead struct {
+	address.Ahead
+	relay *relay.Relay
+}
+
+func (in *incarnation) network() drawingAhead {
+	ahead, _ := in.mover.(address.Ahead) // The other modes have no slow moves.
+	return drawingAhead{ahead, in.relay}
+}
+
+func (d drawingAhead) Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress {
+	d.relay.Expect(ip)
+	return d.Ahead.Draw(ip, epoch)
 }

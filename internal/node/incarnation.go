@@ -108,7 +108,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry c
 	closers = append(closers, in.mover.Close)
 	in.warden, err = warden.Start(in.ctx, warden.Config{
 		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Lease: n.cfg.Lease, Page: n.page, Gate: in.gate.Key(),
-		Interface: n.cfg.Addresses.Interface, Floating: n.cfg.Addresses.Mode != config.ModeFixed,
+		Interface: n.cfg.Addresses.Interface, Floating: n.cfg.Addresses.Mode != config.ModeFixed, Patience: n.cfg.Addresses.Move().Patience(),
 		OnVerdict: in.onVerdict, OnReopen: in.onGateReopen, OnRemade: in.onGateRemade, OnUnanswered: n.watchGrantors(), Log: n.log,
 	})
 	if err != nil {
@@ -220,6 +220,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)
 		},
+		Move: cfg.Addresses.Move(), Network: in.network(),
 		Received: in.received.Load,
 		SamplePhones: func(n int, done func([]sip.Flow)) {
 			in.registrarLoop.Post(func() { done(in.registrar.Sample(n)) })

@@ -8,6 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/loop"
@@ -36,6 +37,7 @@ type Config struct {
 	TLSPort  uint16
 	MaxCalls int
 	Lease    time.Duration
+	Move     config.Move
 	// SteadyAfter is how long the lease must have held before the server asks for work back.
 	SteadyAfter time.Duration
 	// WasCutOff says that the node's last incarnation was replaced for being cut off from its phones.
@@ -53,6 +55,7 @@ type Config struct {
 	Guard       edge.Guard
 	Relay       media.Relay
 	Addresses   Addresses
+	Network     holder.Network // Needed only where moves are slow.
 	Trunks      Trunks
 	Connections holder.Connections // Nil where there are no sockets.
 	Undelivered holder.Undelivered // Likewise.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net/netip"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -66,6 +67,8 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.takeover.Delivered(*message.Delivered)
 	case message.Offer != nil:
 		s.owner.Offered(*message.Offer)
+	case message.Invitation != nil:
+		s.invites.Receive(from, *message.Invitation)
 	case message.Shipment != nil:
 		s.mover.Shipped(from, *message.Shipment)
 	}
@@ -92,10 +95,15 @@ func (s *Server) HangUp(id ident.CallID) { s.router.Route(peer.ToOwner{Call: id,
 func (s *Server) HangingUp(id ident.CallID) (runs, unsaved bool) { return s.owner.HangingUp(id) }
 
 // Drain marks the server as draining. It reports whether the server has nothing left, or nobody to give it to.
-func (s *Server) Drain() bool { return s.drain.Begin() && s.router.Settled() }
+func (s *Server) Drain() bool {
+	return s.drain.Begin() && s.router.Settled() && s.invites.Pending() == 0
+}
 
-// Needed returns for how long a drain has still to wait for carriers' turns.
-func (s *Server) Needed() time.Duration { return s.mover.Needed() }
+// Needed returns for how long a drain has still to wait for carriers' turns, or may have to for the network.
+func (s *Server) Needed() time.Duration { return max(s.mover.Needed(), s.invites.Pending()) }
+
+// Arrived says that the first packet has come for an address that this server has asked the network for.
+func (s *Server) Arrived(ip netip.Addr) { s.invites.Report(ip) }
 
 // Suspected says that a majority of grantors have not heard the incarnation for half its lease.
 func (s *Server) Suspected(inc ident.Incarnation) { s.takeover.Suspected(inc) }

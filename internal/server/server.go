@@ -54,6 +54,7 @@ type Server struct {
 	takeover  *takeover.Takeover
 	addresses *holder.Addresses
 	mover     *holder.Mover
+	invites   *holder.Invitations
 	orders    *holder.Orders
 	routes    *router.Routes
 	router    *router.Router
@@ -84,6 +85,9 @@ func New(cfg Config, view *cluster.View) *Server {
 	loop.Every(cfg.Loop, router.RouteLifetime, s.routes.ForgetIdle)
 	loop.Every(cfg.Loop, router.DetourAfter, s.router.Detour)
 	loop.Every(cfg.Loop, holder.PatienceStep, s.mover.ForgetInvites)
+	if cfg.Move.Slow() {
+		loop.Every(cfg.Loop, holder.InviteEvery, s.invites.Check)
+	}
 	loop.Every(cfg.Loop, drain.StepEvery, func() {
 		if s.outages.Leased() {
 			s.drain.Step()
@@ -123,16 +127,17 @@ func (s *Server) wire(cfg Config) {
 	}
 	s.takeover = takeover.New(env, effects)
 	s.addresses = holder.NewAddresses(holder.AddressesConfig{
-		Env: env, Own: cfg.Own, Service: service, Takeover: s.takeover, Undelivered: cfg.Undelivered,
+		Env: env, Own: cfg.Own, Move: cfg.Move, Service: service, Takeover: s.takeover, Undelivered: cfg.Undelivered,
 		AbsentUntil: func() time.Time { return s.absence.Until() },
 	})
 	s.mover = holder.NewMover(s.addresses, cfg.Connections)
+	s.invites = holder.NewInvitations(s.mover, cfg.Network)
 	if cfg.Received == nil {
 		cfg.Received = func() uint64 { return 0 }
 	}
 	s.serving = health.NewServing(health.ServingConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Service: cfg.Addresses, GiveUp: s.mover.GiveUp, Raise: cfg.Raise,
-		Arrived: s.addresses.Arrived, Silence: cfg.Silence,
+		Arrived: s.addresses.Arrived, Silence: cfg.Silence, Move: cfg.Move,
 		Entry: s.entry, ReachJudges: func(d time.Duration) bool { return s.reach.Judges(d) },
 	})
 	s.reach = health.NewReach(health.ReachConfig{

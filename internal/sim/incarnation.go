@@ -54,15 +54,17 @@ type incarnation struct {
 	shutUntil time.Duration // Of a gate that is slow to take its deadline.
 	longest   time.Duration // The longest lease that it has asked for.
 
-	loop      *thread
-	view      *cluster.View
-	server    *server.Server
-	registrar *registrar.Registrar
-	trunks    *trunk.Manager
-	lamps     *lamps.Service // Nil unless the plan is an office's.
-	relay     *relay
-	held      map[netip.Addr]bool
-	missing   map[netip.Addr]span // When a story has an address off the interface.
+	loop           *thread
+	view           *cluster.View
+	server         *server.Server
+	registrar      *registrar.Registrar
+	trunks         *trunk.Manager
+	lamps          *lamps.Service // Nil unless the plan is an office's.
+	relay          *relay
+	held           map[netip.Addr]bool
+	missing        map[netip.Addr]span          // When a story has an address off the interface.
+	askedAhead     map[netip.Addr]time.Duration // When it asked for each address that it was invited to draw.
+	reclaimedUntil time.Duration
 	// obeying is the owner whose order the loop is handling, if any.
 	obeying     ident.Incarnation
 	links       map[ident.Incarnation]*link
@@ -89,7 +91,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		held:   map[netip.Addr]bool{}, links: map[ident.Incarnation]*link{}, connections: map[sip.Flow]*connection{},
 	}
 	w.incarnations[self.Incarnation] = in
-	in.relay = newRelay(in)
+	in.relay, in.askedAhead, in.holder.Patience = newRelay(in), map[netip.Addr]time.Duration{}, w.plan.Move.Patience()
 	log := slog.New(logHandler{w, in.String()})
 	in.ledger = in.ledgerSession()
 	store, book, guard := &session{incarnation: in}, in.ledger, auth.NewGuard(secret, self.Incarnation)
@@ -104,7 +106,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	in.server = server.New(server.Config{
 		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: cmp.Or(w.plan.MaxCalls, 100), Lease: w.plan.Lease, SteadyAfter: steadyAfter,
 		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Ledger: book, Directory: w.directory,
-		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
+		Guard: guard, Relay: in.relay, Addresses: in, Network: in, Move: w.plan.Move, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		Office: in, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.stalled = true; in.holder.AskReplacement(n.boot()) },
 		Hearing:        in.relay.hearing, Silence: in.relay.silence,
@@ -300,6 +302,7 @@ func (r *relay) Bridging() bool {
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	delete(in.held, ip)
+	delete(in.askedAhead, ip)
 	in.world.judge.noteUnserved(ip)
 	in.world.moves[ip] = append(in.world.moves[ip], in.world.now)
 	maps.DeleteFunc(in.connections, func(flow sip.Flow, _ *connection) bool { return flow.Local.Addr() == ip })
@@ -309,7 +312,7 @@ func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 }
 
 func (in *incarnation) announce(ip netip.Addr) {
-	in.renewer.later(in.node.drawTime+in.world.delay(20*time.Millisecond), func() {
+	in.renewer.later(in.drawTime(ip)+in.world.delay(20*time.Millisecond), func() {
 		if in.held[ip] && in.open() && in.node.draws(ip) {
 			in.world.routes[ip] = in
 			in.world.judge.noteServed(ip, in)

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/base/config"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 )
@@ -28,6 +30,7 @@ type Plan struct {
 	Separate bool
 	Fixed    bool // Addresses do not move.
 	Lease    time.Duration
+	Move     config.Move // What the servers are told of the time that an address takes to move.
 	// The nodes are dealt out to Sites, if there are any, which are SiteRTT apart.
 	Sites   int
 	SiteRTT time.Duration

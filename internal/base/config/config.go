@@ -73,6 +73,8 @@ type Addresses struct {
 	Interface string       `yaml:"interface,omitempty"` // For arp, bgp and hook.
 	Hook      []string     `yaml:"hook,omitempty"`      // A program and its first arguments.
 	BGP       BGP          `yaml:"bgp,omitempty"`
+	// MoveTime is the longest that the network takes from a request until it delivers an address to its new holder.
+	MoveTime time.Duration `yaml:"move_time,omitempty"`
 	// Public gives, for an address behind a 1:1 NAT, the one that phones see.
 	Public map[netip.Addr]netip.Addr `yaml:"public,omitempty"`
 }

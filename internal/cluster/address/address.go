@@ -12,6 +12,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 )
 
 // Mover is one incarnation's way to take addresses. Hold and Release never wait: they are carried out in
@@ -23,7 +24,7 @@ type Mover interface {
 	Expect(ip netip.Addr, epoch ident.Epoch)
 	// Hold fails only for an address that this mode can never serve.
 	Hold(ip netip.Addr, epoch ident.Epoch) error
-	// Drawn reports whether the network has been told to deliver a held address here.
+	// Drawn reports whether the network delivers a held address here: a packet has come, or it was told and has had its time.
 	Drawn(ip netip.Addr) bool
 	// Missing returns the last time in which an address was off its interface while it was held. That has no end while it lasts.
 	Missing(ip netip.Addr) (from, to time.Time)
@@ -35,6 +36,20 @@ type Mover interface {
 	Release(ip netip.Addr)
 	// Close releases every address, and returns when they are off the machine.
 	Close()
+}
+
+// Ahead lets an heir draw an address before its holder hands it over. The Movers of floating addresses implement it.
+type Ahead interface {
+	// Draw asks the network for an address that will be held under the epoch, unless that has been done. The machine
+	// does not answer for it. It goes on asking until Abandon, or through the Hold.
+	Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress
+	Abandon(ip netip.Addr)
+	// Yield stops asking for a held address, which is still served. It refuses while a request may be under way.
+	Yield(ip netip.Addr) bool
+	// Idle reports whether packets have stopped coming for a yielded address.
+	Idle(ip netip.Addr) bool
+	// Reclaim undoes Yield.
+	Reclaim(ip netip.Addr)
 }
 
 // Gate is the part of an incarnation's gate that addresses need.
@@ -58,7 +73,9 @@ type Config struct {
 	OnRestored func(ip netip.Addr)
 	// Giving, if set, reports whether a released address has yet to be drawn by its heir. It lingers for as long.
 	Giving func(ip netip.Addr) bool
-	// HookTimeout ends one run of the hook: 10 s, if zero.
+	// OnArrived, if set, is called, from any goroutine, when the first packet has come after a move that takes time.
+	OnArrived func(ip netip.Addr)
+	// HookTimeout ends one run of the hook. If zero, it is twice the longest move, and at least 10 s.
 	HookTimeout time.Duration
 	Log         *slog.Logger
 }

@@ -66,27 +66,31 @@ type announcer struct {
 	link *Link
 }
 
-func (a announcer) hold(t *tenure) {
+func (a announcer) hold(d *draw) {
 	for pause := firstRepeat; ; pause = min(2*pause, lastRepeat) {
 		if !a.gate.Open() {
 			pause = firstRepeat
 		}
-		if !a.awaitGate(t.ctx) {
+		if !a.awaitGate(d.ctx) {
 			return
 		}
 		own, fault := a.link.hardwareAddr(), a.link.Fault()
-		if err := announce(a.conn, own, t.ip); err == nil || a.gate.Open() {
-			if err != nil && t.drawing.failure() == nil {
-				a.failed("announce", t.ip, err)
+		if err := announce(a.conn, own, d.ip); err == nil || a.gate.Open() {
+			if err != nil && d.asking.failure() == nil {
+				a.failed("announce", d.ip, err)
 			}
-			t.drawn.Store(err == nil)
-			t.drawing.set(describe("announce", t.ip, err))
+			if err == nil {
+				d.told(time.Now())
+			} else {
+				d.toldAt.Store(nil)
+			}
+			d.asking.set(describe("announce", d.ip, err))
 		}
-		if t.drawing.failure() != nil { // One packet that met a shut gate or a full queue must not pass for a lasting fault.
+		if d.asking.failure() != nil { // One packet that met a shut gate or a full queue must not pass for a lasting fault.
 			pause = min(pause, firstRetry)
 		}
 		// The neighbours must hear at once of an interface that is back, or that has another hardware address.
-		for left := pause; left > 0 && clock.Pause(t.ctx, min(left, lookEvery)); left -= lookEvery {
+		for left := pause; left > 0 && clock.Pause(d.ctx, min(left, lookEvery)); left -= lookEvery {
 			if !bytes.Equal(own, a.link.hardwareAddr()) || fault != nil && a.link.Fault() == nil {
 				pause = firstRepeat
 				break

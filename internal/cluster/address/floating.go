@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,8 @@ const (
 	linger     = 300 * time.Millisecond
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 5 * time.Second
+	// idleAfter is longer than the time between the answers to a server's probes.
+	idleAfter = 2 * time.Second
 )
 
 var failures = promauto.NewCounter(prometheus.CounterOpts{
@@ -34,13 +37,16 @@ var failures = promauto.NewCounter(prometheus.CounterOpts{
 
 // floating gives each held address a goroutine, so that a slow one delays no other.
 type floating struct {
-	gate     Gate
-	log      *slog.Logger
-	restored func(ip netip.Addr)
-	giving   func(ip netip.Addr) bool
-	device   *device // Nil if the addresses are not put on an interface.
-	// attract draws the address's traffic to this machine. It runs until the tenure's ctx ends.
-	attract func(t *tenure)
+	gate      Gate
+	log       *slog.Logger
+	restored  func(ip netip.Addr)
+	giving    func(ip netip.Addr) bool
+	onArrived func(ip netip.Addr)
+	move      config.Move
+	blind     atomic.Bool // Arrivals cannot be watched.
+	device    *device     // Nil if the addresses are not put on an interface.
+	// attract draws the address's traffic to this machine. It runs until the draw's ctx ends.
+	attract func(d *draw)
 	// unfit says why nothing can be drawn here, whatever was drawn before.
 	unfit func() error
 	// expected, released and closed may be nil.
@@ -51,6 +57,7 @@ type floating struct {
 	running sync.WaitGroup
 	mu      sync.Mutex
 	tenures map[netip.Addr]*tenure // The latest of each address.
+	ahead   map[netip.Addr]*draw   // Of addresses that are not held yet.
 	stopped bool
 	done    chan struct{} // Closed by Close.
 }
@@ -63,11 +70,14 @@ type tenure struct {
 	done       chan struct{}
 	ip         netip.Addr
 	epoch      ident.Epoch
-	drawn      atomic.Bool
-	// The outcome of the last attempt to have the address on the interface, and of that to draw it.
-	adding, drawing outcome
-	removed         chan struct{} // Says that the address may have left the interface.
-	presence        presence
+	adding     outcome       // Of the last attempt to have the address on the interface.
+	removed    chan struct{} // Says that the address may have left the interface.
+	presence   presence
+
+	// These two are under floating.mu. draw is nil until the address is on the interface, and endYield unless it is yielded.
+	draw     *draw
+	endYield context.CancelFunc
+	heardAt  atomic.Pointer[time.Time] // When a packet last came while it was yielded.
 }
 
 type outcome struct{ last atomic.Pointer[error] }
@@ -77,7 +87,10 @@ func (o *outcome) set(err error) { o.last.Store(&err) }
 func (o *outcome) failure() error { return *cmp.Or(o.last.Load(), new(error)) }
 
 func newFloating(c Config) (*floating, error) {
-	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, giving: c.Giving, unfit: c.Link.Fault, tenures: map[netip.Addr]*tenure{}, done: make(chan struct{})}
+	f := &floating{
+		gate: c.Gate, log: c.Log, restored: c.OnRestored, giving: c.Giving, onArrived: c.OnArrived, move: c.Move(), unfit: c.Link.Fault,
+		tenures: map[netip.Addr]*tenure{}, ahead: map[netip.Addr]*draw{}, done: make(chan struct{}),
+	}
 	if c.Interface == "" {
 		return f, nil
 	}
@@ -126,7 +139,10 @@ func (f *floating) Hold(ip netip.Addr, epoch ident.Epoch) error {
 	if before != nil && before.ctx.Err() == nil {
 		return nil
 	}
-	t := &tenure{ip: ip, epoch: epoch, done: make(chan struct{}), removed: make(chan struct{}, 1)}
+	t := &tenure{ip: ip, epoch: epoch, done: make(chan struct{}), removed: make(chan struct{}, 1), draw: f.takeAhead(ip, epoch)}
+	if t.draw != nil {
+		close(t.draw.held)
+	}
 	t.stay, t.leave = context.WithCancel(context.Background())
 	t.ctx, t.end = context.WithCancel(t.stay)
 	f.tenures[ip] = t
@@ -144,7 +160,7 @@ func (f *floating) Hold(ip netip.Addr, epoch ident.Epoch) error {
 func (f *floating) Drawn(ip netip.Addr) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.tenures[ip] != nil && f.tenures[ip].drawn.Load()
+	return f.tenures[ip] != nil && f.tenures[ip].draw.drawn()
 }
 
 func (f *floating) Missing(ip netip.Addr) (from, to time.Time) {
@@ -158,15 +174,15 @@ func (f *floating) Missing(ip netip.Addr) (from, to time.Time) {
 
 func (f *floating) Fault(ip netip.Addr) error {
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	t := f.tenures[ip]
-	f.mu.Unlock()
 	switch {
 	case t == nil:
 		return nil
-	case t.drawn.Load():
+	case t.draw.drawn():
 		return cmp.Or(f.unfit(), t.adding.failure())
 	}
-	return cmp.Or(f.unfit(), t.adding.failure(), t.drawing.failure())
+	return cmp.Or(f.unfit(), t.adding.failure(), t.draw.failure())
 }
 
 // Unfit counts a repeat of the hook that fails: its address stays here, but another would not come.
@@ -176,8 +192,11 @@ func (f *floating) Unfit() error {
 	defer f.mu.Unlock()
 	for _, t := range f.tenures {
 		if t.ctx.Err() == nil {
-			fault = cmp.Or(fault, t.drawing.failure())
+			fault = cmp.Or(fault, t.draw.failure())
 		}
+	}
+	for _, d := range f.ahead {
+		fault = cmp.Or(fault, d.failure())
 	}
 	return fault
 }
@@ -197,6 +216,9 @@ func (f *floating) Close() {
 	for _, t := range f.tenures {
 		t.leave()
 	}
+	for _, d := range f.ahead {
+		d.stop()
+	}
 	f.mu.Unlock()
 	f.running.Wait()
 	if first {
@@ -214,7 +236,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 		f.retry(t.ctx, "add", ip, &t.adding, func() (err error) { ours, err = f.device.add(ip); return err })
 		keeping.Go(func() { ours = f.keep(t, ip, ours) })
 	}
-	f.attract(t)
+	f.attend(t)
 	keeping.Wait()
 	if t.stay.Err() == nil && (f.device == nil || f.gate.Mute(ip) == nil) {
 		f.linger(t, ours)
@@ -227,6 +249,23 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	}
 	if f.released != nil {
 		f.released(ip, t.epoch)
+	}
+}
+
+// attend draws the address for as long as it is held.
+func (f *floating) attend(t *tenure) {
+	f.mu.Lock()
+	if t.draw == nil && t.ctx.Err() == nil {
+		t.draw = f.fetch(t.ip, t.epoch, true)
+	}
+	f.mu.Unlock()
+	<-t.ctx.Done()
+	f.mu.Lock()
+	last := t.draw
+	f.mu.Unlock()
+	if last != nil {
+		last.stop()
+		<-last.done
 	}
 }
 

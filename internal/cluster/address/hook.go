@@ -13,12 +13,13 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 )
 
 const (
-	defaultHookTimeout = 10 * time.Second
-	// reassertAfter is when a hook that succeeded is run once more. A request that the last holder sent just
+	leastHookTimeout = 10 * time.Second
+	// reassertAfter is how long after the address has come the hook is run once more. A request that the last holder sent just
 	// before it lost its lease may take effect after ours, and no gate reaches into a cloud's API.
 	reassertAfter = 5 * time.Second
 	reassertEvery = time.Minute
@@ -49,26 +50,35 @@ func newHook(c Config) (Mover, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := hook{floating: f, command: c.Hook, leash: c.Leash, timeout: cmp.Or(c.HookTimeout, defaultHookTimeout)}
+	h := hook{floating: f, command: c.Hook, leash: c.Leash, timeout: cmp.Or(c.HookTimeout, hookTimeout(f.move))}
 	f.attract, f.released = h.hold, h.release
 	return f, nil
 }
 
-func (h hook) hold(t *tenure) {
-	for pause := reassertAfter; t.ctx.Err() == nil; pause = reassertEvery {
-		h.retry(t.ctx, "move", t.ip, &t.drawing, func() error { return h.runUnderLease(t.ctx, t.ip) })
-		if t.ctx.Err() == nil {
-			t.drawn.Store(true)
+func hookTimeout(move config.Move) time.Duration { return max(leastHookTimeout, 2*move.Longest) }
+
+func (h hook) hold(d *draw) {
+	for pause := reassertAfter; d.ctx.Err() == nil; pause = reassertEvery {
+		h.retry(d.ctx, "move", d.ip, &d.asking, func() error {
+			if !h.awaitGate(d.ctx) {
+				return d.ctx.Err()
+			}
+			began := time.Now()
+			err := h.runUnderLease(d.ctx, d.ip)
+			if err == nil {
+				d.told(began)
+			}
+			return err
+		})
+		for d.ctx.Err() == nil && !d.drawn() { // A second request may restart the first.
+			clock.Pause(d.ctx, lookEvery)
 		}
-		clock.Pause(t.ctx, pause)
+		clock.Pause(d.ctx, pause)
 	}
 }
 
-// runUnderLease starts the hook only while the gate is open, and kills it when the gate shuts.
+// runUnderLease kills the hook when the gate shuts.
 func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
-	if !h.awaitGate(ctx) {
-		return ctx.Err()
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	h.running.Go(func() {

@@ -54,19 +54,34 @@ func newRouted(c Config) (Mover, error) {
 	return f, nil
 }
 
-func (r routes) hold(t *tenure) {
-	ctx := t.ctx
-	r.retry(ctx, "announce", t.ip, &t.drawing, func() error {
-		if !r.awaitGate(ctx) {
-			return ctx.Err()
-		}
-		return r.routers.Announce(t.ip, heldRank(t.epoch))
-	})
-	for ctx.Err() == nil && !r.routers.Up() {
-		clock.Pause(ctx, gatePoll)
+func (r routes) hold(d *draw) {
+	select {
+	case <-d.held:
+	default:
+		defer r.withdraw(d.ip, expectedRank(d.epoch))
+		r.announce(d, expectedRank(d.epoch))
 	}
-	t.drawn.Store(ctx.Err() == nil)
-	<-ctx.Done()
+	select {
+	case <-d.held:
+		r.announce(d, heldRank(d.epoch))
+		<-d.ctx.Done()
+	case <-d.ctx.Done():
+	}
+}
+
+func (r routes) announce(d *draw, rank bgp.Rank) {
+	r.retry(d.ctx, "announce", d.ip, &d.asking, func() error {
+		if !r.awaitGate(d.ctx) {
+			return d.ctx.Err()
+		}
+		return r.routers.Announce(d.ip, rank)
+	})
+	for d.ctx.Err() == nil && !r.routers.Up() {
+		clock.Pause(d.ctx, gatePoll)
+	}
+	if d.ctx.Err() == nil {
+		d.told(time.Now())
+	}
 }
 
 func (r routes) expect(ip netip.Addr, epoch ident.Epoch) {

@@ -66,6 +66,22 @@ func TestExcusesPutOffAReportAndGrantNothing(t *testing.T) {
 	stall(longestExcuse).expectQuiet(overhead, 0, 3)
 }
 
+func TestPatiencePutsOffAReportAndGrantsNothing(t *testing.T) {
+	const patience = 600 * time.Millisecond
+	b := newBench(t, 4, 3, Default)
+	b.machines[3].holder.Patience = patience
+	b.run(Default)
+	began := b.now
+	b.freeze(true, 3)
+	if b.run(500 * time.Millisecond); b.machines[3].until > began.Add(Default) {
+		t.Errorf("its lease ran for %v", b.machines[3].until.Sub(began))
+	}
+	b.freeze(false, 3)
+	b.expectServing()
+	b.freeze(true, 3)
+	b.expectQuiet(max(patience, Longest(Default))+overhead, 0, 3)
+}
+
 func TestLastSurvivorFencesAllTheOthers(t *testing.T) {
 	for _, lease := range usualLeases {
 		b := newBench(t, 12, 3, lease)

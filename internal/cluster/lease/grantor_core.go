@@ -61,6 +61,7 @@ type grant struct {
 	from           netip.AddrPort
 	length         time.Duration // Of the last grant.
 	heardAt        clock.Boot    // When the last renewal came; a surrender is none.
+	heldAt         clock.Boot    // When the last came that said Holding.
 }
 
 // NewGrantorCore returns a grantor whose earlier runs all ended before now.
@@ -224,7 +225,7 @@ func (g *grant) hear(now clock.Boot, from netip.AddrPort, r Renewal) {
 		g.heardAt = now
 	}
 	if r.Holding {
-		g.excusedUntil, g.lackingSince = 0, 0
+		g.excusedUntil, g.lackingSince, g.heldAt = 0, 0, now
 	} else if g.lackingSince == 0 {
 		g.lackingSince = now
 	}
@@ -245,7 +246,7 @@ func (g *grant) lapsesAt(from clock.Boot) clock.Boot {
 		at = min(at, g.lackingSince.Add(g.last.Lease/2))
 	}
 	grace := max(g.last.Lease, Cautious)
-	return max(at, g.excusedUntil, from.Add(grace))
+	return max(at, g.excusedUntil, from.Add(grace), g.heldAt.Add(g.last.Patience))
 }
 
 // suspectAt is when half the lease has passed in silence.

@@ -28,6 +28,9 @@ type HolderEffects struct {
 
 // HolderCore is a holder's rules.
 type HolderCore struct {
+	// Patience is that of each Renewal.
+	Patience time.Duration
+
 	self   ident.Incarnation
 	run    Run
 	length length // length.go
@@ -194,7 +197,7 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 	}
 	r := Renewal{
 		Incarnation: c.self, HolderRun: c.run, Sent: now, Version: c.view.Members.Version,
-		Base: c.length.base(), Lease: c.Lease(now),
+		Base: c.length.base(), Lease: c.Lease(now), Patience: c.Patience,
 		Holding: c.holding(), Asking: c.askedWithin(now, AskFor),
 	}
 	if !c.deafTo(now, g) {

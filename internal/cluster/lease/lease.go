@@ -60,6 +60,8 @@ type Renewal struct {
 	// Excused says that the holder is late although its server runs. It gets no grant and no answer, and only
 	// puts off a report.
 	Excused bool `cbor:"11,keyasint,omitempty"`
+	// Patience puts off a report until that long after the last renewal that said Holding. It lengthens no grant.
+	Patience time.Duration `cbor:"200,keyasint,omitempty" level:"1"`
 }
 
 // Status goes from a grantor to one holder: in answer to each renewal, and unasked when Findings change.

@@ -32,8 +32,16 @@ type Message struct {
 	// It also stands in for Unreached where that would not be true of all the sender's addresses.
 	Undrawn *call.Unreached `cbor:"21,keyasint,omitempty"`
 	// AskDelivery is for the holder of its address, and Delivered is the answer.
-	AskDelivery *Delivery `cbor:"30,keyasint,omitempty"`
-	Delivered   *Delivery `cbor:"31,keyasint,omitempty"`
+	AskDelivery *Delivery   `cbor:"30,keyasint,omitempty"`
+	Delivered   *Delivery   `cbor:"31,keyasint,omitempty"`
+	Invitation  *Invitation `cbor:"200,keyasint,omitempty" level:"1"`
+}
+
+// Invitation asks the receiver to draw an address that the sender will then hand over. With a Progress, it is the answer.
+type Invitation struct {
+	IP       netip.Addr       `cbor:"1,keyasint"`
+	Epoch    ident.Epoch      `cbor:"2,keyasint"` // That which the heir is to have; 0 takes the invitation back.
+	Progress cluster.Progress `cbor:"3,keyasint,omitempty"`
 }
 
 // Delivery lists calls of a lost owner that have an end at an address. An answer keeps only those of which no

@@ -20,6 +20,7 @@ type setup struct {
 	Endpoint  ident.Endpoint
 	Secret    string
 	Lease     time.Duration
+	Patience  time.Duration
 	Gate      gate.Key
 	Interface string
 	Floating  bool

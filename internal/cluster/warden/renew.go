@@ -28,6 +28,7 @@ type renewer struct {
 	pulses     int64
 	still      time.Duration // For how long there has been no pulse, with a stall of the whole machine counted once.
 	steppedAt  clock.Boot
+	ranAt      clock.Boot // When the server was last seen not to be stopped.
 	countedAt  clock.Boot
 	extendedAt clock.Boot
 	leaseUntil clock.Boot
@@ -66,8 +67,11 @@ func (r *renewer) run() error {
 		}
 		now := clock.BootNow()
 		state := r.node.look(now)
+		if state != stopped {
+			r.ranAt = now
+		}
 		// Without the kernel's gate nothing can be surrendered, so a server that was stopped may as well go on later.
-		if state == gone || state == stopped && r.Gate != 0 {
+		if state == gone || state == stopped && r.Gate != 0 && now.Sub(r.ranAt) >= r.Patience {
 			return nil
 		}
 		r.holder.Withhold = !r.audioRuns(now) || state == stopped
@@ -86,6 +90,7 @@ func (r *renewer) obey(o *orders) (err error) {
 		if err != nil {
 			return err
 		}
+		r.holder.Patience = r.Patience
 		r.holder.Follow(clock.BootNow(), time.Duration(r.page.length.Load()))
 	}
 	r.holder.SetView(o.view())

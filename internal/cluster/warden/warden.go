@@ -35,6 +35,8 @@ type Config struct {
 	Endpoint ident.Endpoint
 	Secret   keys.Secret
 	Lease    time.Duration // The shortest.
+	// Patience is how long the server is waited for when it is silent or has been stopped.
+	Patience time.Duration
 	Page     *Page
 	Gate     gate.Key
 	// Interface is the gate's. With Floating, it is cleared of service addresses when the server is gone.
@@ -77,7 +79,7 @@ func Start(ctx context.Context, config Config) (*Warden, error) {
 		program: wardenProgram, file: config.Page.file, log: config.Log, lookEvery: config.Lease / looksPerLease,
 		setup: setup{
 			Name: config.Name, Endpoint: config.Endpoint, Secret: config.Secret.Reveal(), Lease: config.Lease,
-			Gate: config.Gate, Interface: config.Interface, Floating: config.Floating,
+			Gate: config.Gate, Interface: config.Interface, Floating: config.Floating, Patience: config.Patience,
 		},
 		onReport: w.heed, onLook: w.excuse, onEnd: w.ended, ready: make(chan struct{}),
 	}

@@ -99,6 +99,10 @@ func (h *harness) plan(ctx context.Context) ([]config.Node, error) {
 		if node := &nodes[i]; node.Server {
 			node.SIP, node.MaxCalls = sip, s.MaxCalls
 			switch s.Addresses {
+			case scenario.Floating:
+				if h.network != nil {
+					node.Addresses.MoveTime = s.Network.AddressMove.Duration()
+				}
 			case scenario.Fixed:
 				node.Addresses.Mode = config.ModeFixed
 			case scenario.BGP:

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -78,13 +79,27 @@ func (j *judge) leaseless(emission Emission) (since trace.Time, why string) {
 	}
 	for i, held := range slices.Backward(holders) {
 		if held.node == emission.Node && held.from <= emission.To {
-			if holders[i+1].takenFrom != 0 {
+			if holders[i+1].takenFrom != 0 && !j.drawsBack(emission, held.owner) {
 				return held.to, "the address was taken over"
 			}
 			break
 		}
 	}
 	return 0, ""
+}
+
+// drawsBack reports whether a later incarnation than the one that lost an address may have announced it. Where moves
+// take time, that comes before the hand-over.
+func (j *judge) drawsBack(emission Emission, loser ident.Incarnation) bool {
+	if emission.Protocol != trace.Announcement || j.scenario.Network.AddressMove == 0 {
+		return false
+	}
+	for inc, name := range j.history.names {
+		if name == emission.Node && inc > loser && j.history.joined[inc] < emission.From && emission.To < cmp.Or(j.history.fenced[inc], forever) {
+			return true
+		}
+	}
+	return false
 }
 
 // A server under stress may ask for longestLease times its configured length, and always for that of cautiousLease.

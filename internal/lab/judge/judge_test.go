@@ -87,6 +87,8 @@ var broken = []doctored{
 	{"packet from a lost address after the repair", scenario.ActionsAfterLease, func(y *story) {
 		y.observed.Emissions[0].From, y.observed.Emissions[0].To = at(20.01), at(20.02)
 	}},
+	{"announcement by the incarnation that lost the address", scenario.ActionsAfterLease, func(y *story) { y.emitAfterRejoin(trace.Announcement, 20.01) }},
+	{"answer to ARP for an address that has not been handed back", scenario.ActionsAfterLease, func(y *story) { y.emitAfterRejoin("arp", 22) }},
 	{"second contact at a carrier", scenario.DoubleRegistrations, func(y *story) {
 		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{Status: 200, Displaced: "sip:old"}})
 	}},
@@ -262,6 +264,7 @@ func TestVerdicts(t *testing.T) {
 		{"packet within a lengthened lease", judge.Pass, func(y *story) {
 			y.observed.Isolations[0].Lengthened, y.observed.Emissions[0].To = 200*time.Millisecond, at(10.18)
 		}},
+		{"announcement ahead of a slow move home", judge.Pass, func(y *story) { y.emitAfterRejoin(trace.Announcement, 22) }},
 		{"victim's ringing call dropped", judge.Pass, func(y *story) { y.dropRinging(10, 1) }},
 		{"503 when every server is full", judge.Pass, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(25.5, 503) }},
 		{"old binding of a phone that lost power", judge.Pass, func(y *story) { y.reboot(7); y.bind("a", "b") }},

@@ -158,3 +158,10 @@ func (y *story) judge() *judge.Report { return judge.Judge(y.scenario, &y.observ
 func (y *story) hangUp(seconds, billedUntil float64) {
 	y.calls[1].Ended, y.observed.Records[0].BillableMS = at(seconds), at(billedUntil).Sub(y.calls[1].Answered).Milliseconds()
 }
+
+// emitAfterRejoin has moves take 2 s, the lost server join again at 21 s, and its machine send from its old address.
+func (y *story) emitAfterRejoin(protocol string, seconds float64) {
+	y.scenario.Network.AddressMove = 2000
+	y.change(21, judge.Change{Server: &judge.Server{Incarnation: 9, Name: "s1"}})
+	y.observed.Emissions[0] = judge.Emission{Node: "s1", Source: ip(1), Protocol: protocol, From: at(seconds), To: at(seconds), Packets: 1}
+}

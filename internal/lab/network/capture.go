@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/lab/trace"
 )
 
 const captureBuffer = 16 << 20
@@ -16,7 +18,7 @@ const captureBuffer = 16 << 20
 // Frame is something that a host sent, at the kernel's time.
 type Frame struct {
 	At       time.Time
-	Protocol string // udp, tcp (with a payload) or arp.
+	Protocol string // udp, tcp (with a payload), trace.Announcement, or arp for any other ARP.
 	From     netip.AddrPort
 	To       netip.AddrPort // For udp.
 }
@@ -90,7 +92,11 @@ func parseFrame(etherType uint16, packet []byte) (Frame, bool) {
 	}
 	switch etherType {
 	case unix.ETH_P_ARP:
-		return Frame{Protocol: "arp", From: netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[14:])), 0)}, true
+		protocol := "arp"
+		if [4]byte(packet[14:]) == [4]byte(packet[24:]) {
+			protocol = trace.Announcement
+		}
+		return Frame{Protocol: protocol, From: netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[14:])), 0)}, true
 	case unix.ETH_P_IP:
 		headerSize := int(packet[0]&0xf) * 4
 		laterFragment := binary.BigEndian.Uint16(packet[6:])&0x1fff != 0

@@ -114,7 +114,7 @@ func (s *Scenario) checkCluster(c *checker) {
 	within(c, "network.racks", s.Network.Racks, 0, s.Servers)
 	ordered(c, "network.endpoint_rtt_ms", s.Network.EndpointRTT, 0, 10_000)
 	within(c, "network.endpoint_loss", s.Network.EndpointLoss, 0, 1)
-	within(c, "network.address_move_ms", s.Network.AddressMove, 0, 600_000)
+	within(c, "network.address_move_ms", s.Network.AddressMove, 0, 120_000)
 }
 
 func (s *Scenario) checkPopulation(c *checker) {

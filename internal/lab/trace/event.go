@@ -302,3 +302,6 @@ type Progress struct {
 	// Final marks a share's last event. A log without it was cut short.
 	Final bool `json:"final,omitempty"`
 }
+
+// Announcement stands for the protocol of a captured frame that is gratuitous ARP.
+const Announcement = "gratuitous arp"

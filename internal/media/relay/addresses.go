@@ -13,6 +13,7 @@ import (
 type tenure struct {
 	held     bool
 	since    time.Duration // Of the Expect, the Hold or the Release.
+	expected time.Duration // Of the last Expect that followed.
 	released ident.Epoch   // That of the address at the Release.
 	heir     ident.Incarnation
 }
@@ -51,6 +52,10 @@ func (r *Relay) Await(lapsed ident.Incarnation) {
 func (r *Relay) Expect(ip netip.Addr) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if t, known := r.tenures[ip]; known && !t.held {
+		t.expected = r.now()
+		r.tenures[ip] = t
+	}
 	if _, known := r.tenures[ip]; known || r.closed || !ip.Is4() || r.engine.Hold(ip) != nil {
 		return
 	}

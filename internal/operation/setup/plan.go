@@ -73,6 +73,7 @@ func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.N
 	}
 	if o.Hook == "" && !o.Fixed && !o.MembersOnly {
 		template.Addresses.Hook = like.Addresses.Hook
+		template.Addresses.MoveTime = like.Addresses.MoveTime
 		o.Fixed = like.Addresses.Mode == config.ModeFixed && len(o.Addresses) == 0
 	}
 	taken := map[string]bool{}
@@ -132,7 +133,7 @@ func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node
 		case o.Fixed:
 			node.Addresses.Mode, node.Addresses.Own = config.ModeFixed, []netip.Addr{node.Endpoint.Addr()}
 		case routed:
-			node.Addresses = config.Addresses{Mode: config.ModeBGP, Own: own, BGP: o.BGP}
+			node.Addresses = config.Addresses{Mode: config.ModeBGP, Own: own, BGP: o.BGP, MoveTime: template.Addresses.MoveTime}
 		case len(node.Addresses.Hook) > 0:
 			node.Addresses.Mode, node.Addresses.Own = config.ModeHook, own
 		default:

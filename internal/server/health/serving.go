@@ -11,6 +11,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
@@ -24,7 +25,7 @@ const Unserved trouble.Kind = "address_unserved"
 const (
 	// A fault is published after unfitAfter and acted on after giveUpAfter. So one that all servers share moves nothing.
 	unfitAfter, giveUpAfter = 500 * time.Millisecond, time.Second
-	// drawTime is how long an address whose calls are silent may take to be drawn, unless it has taken as long before.
+	// drawTime is how long an address whose calls are silent may take to be drawn beyond the longest move, unless it has taken as long before.
 	drawTime = 3500 * time.Millisecond
 	// An inherited address that has been drawn for answerTime must have had a message if it has asked for one for as
 	// long, and goes on asking for proofSpan. The ends may be what has gone, so only silentTries servers in a row give it up for that.
@@ -46,7 +47,7 @@ var (
 
 // Service is what serves the addresses.
 type Service interface {
-	// Drawn reports whether the network has been told to deliver a held address here.
+	// Drawn reports whether the network delivers a held address here: a packet has come, or it was told and has had its time.
 	Drawn(ip netip.Addr) bool
 	// Mend tries again what has failed for a held address, and says why it is still not served.
 	Mend(ip netip.Addr) error
@@ -60,6 +61,7 @@ type ServingConfig struct {
 	Outages   *Outages
 	Addresses Addresses
 	Service   Service
+	Move      config.Move
 	Entry     *Entry
 	// Silence says for how long no audio has come to a held address, and how many ends stopped at the start of that.
 	Silence func(ip netip.Addr) (length time.Duration, ends int)
@@ -111,7 +113,7 @@ func (s *Serving) Faulty() bool { return !s.Entry.FaultSince.IsZero() }
 // NoteInvite is called for each INVITE that is sent from an address.
 func (s *Serving) NoteInvite(ip netip.Addr) {
 	if t := s.tenureOf(ip); !t.heard && t.epoch > 1 {
-		if s.Now().Sub(t.invitedAt) >= proofSpan {
+		if s.Now().Sub(t.invitedAt) >= s.proofTime() {
 			t.invitedAt, t.drawnInvite = time.Time{}, time.Time{}
 		}
 		if t.invitedAt = cmp.Or(t.invitedAt, s.Now()); t.drawnInvite.IsZero() && s.Service.Drawn(ip) {
@@ -125,7 +127,7 @@ func (s *Serving) NoteInvite(ip netip.Addr) {
 func (s *Serving) NoteProbe(flow sip.Flow) {
 	ip := flow.Local.Addr()
 	t, address := s.tenureOf(ip), s.View.Addresses[ip]
-	if t.heard || address.Planned && address.Refusals == 0 || s.Now().Sub(t.since) > proofSpan {
+	if t.heard || address.Planned && address.Refusals == 0 || s.Now().Sub(t.since) > s.proofTime() {
 		return
 	}
 	if len(t.probed) < cutOffEnds && !slices.Contains(t.probed, flow.Remote) {
@@ -156,8 +158,10 @@ func (s *Serving) NoteFailure(ip netip.Addr, err error) {
 // Unproven reports whether an inherited address waits for its first message, so that its ends are worth asking again.
 func (s *Serving) Unproven(ip netip.Addr) bool {
 	t := s.tenures[ip]
-	return t != nil && !t.heard && !t.invitedAt.IsZero() && s.Now().Sub(t.invitedAt) < proofSpan
+	return t != nil && !t.heard && !t.invitedAt.IsZero() && s.Now().Sub(t.invitedAt) < s.proofTime()
 }
+
+func (s *Serving) proofTime() time.Duration { return s.Move.Longest + s.Move.Usual + proofSpan }
 
 func (s *Serving) tenureOf(ip netip.Addr) *tenure {
 	t, address := s.tenures[ip], s.View.Addresses[ip]
@@ -258,11 +262,11 @@ func (s *Serving) overdue(address cluster.Address, t *tenure) error {
 	case t.drawnAt.IsZero():
 		// Every hook may be as slow, so the next server waits for its own. So does one whose giver passes the audio on.
 		orphaned := !address.Planned && address.Epoch > 1 || address.Giver != 0 && !s.View.Live(address.Giver)
-		if orphaned && address.Refusals == 0 && s.Now().Sub(t.since) > max(drawTime, 2*s.slowestDraw) {
+		if orphaned && address.Refusals == 0 && s.Now().Sub(t.since) > max(s.Move.Longest+drawTime, 2*s.slowestDraw) {
 			return errSlow
 		}
 	case s.Unproven(address.IP) && !t.drawnInvite.IsZero() && t.refusals < silentTries:
-		if min(s.Now().Sub(t.drawnAt), s.Now().Sub(t.invitedAt)) > answerTime && s.Now().Sub(t.drawnInvite) > unfitAfter {
+		if min(s.Now().Sub(t.drawnAt), s.Now().Sub(t.invitedAt)) > s.Move.Usual+answerTime && s.Now().Sub(t.drawnInvite) > unfitAfter {
 			return errSilent
 		}
 	}

@@ -48,6 +48,7 @@ type AddressesConfig struct {
 	*part.Env
 	// Own are the addresses that this node brings: their IP, Fixed and Public.
 	Own         []cluster.Address
+	Move        config.Move
 	Service     Service
 	Takeover    Takeover
 	Undelivered Undelivered
@@ -66,6 +67,8 @@ type Addresses struct {
 	handovers map[netip.Addr]cluster.Handover
 	// refused has the addresses that are being given up, or last were, because they were not served, with their new Refusals.
 	refused map[netip.Addr]int
+	// drawnAway has the addresses that are being given up, or last were, to an heir that has drawn them already.
+	drawnAway map[netip.Addr]bool
 	// home is the result of Home under homeView, which is nil once the held addresses have changed.
 	home     netip.Addr
 	homeView *cluster.View
@@ -90,7 +93,7 @@ type heldAddress struct {
 func NewAddresses(cfg AddressesConfig) *Addresses {
 	return &Addresses{
 		AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, refused: map[netip.Addr]int{},
-		handovers: map[netip.Addr]cluster.Handover{},
+		handovers: map[netip.Addr]cluster.Handover{}, drawnAway: map[netip.Addr]bool{},
 	}
 }
 
@@ -171,7 +174,7 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 		address.Refusals, address.Handover = 0, cluster.Handover{At: a.View.Servers[address.Holder].HeardAt}
 	}
 	switch {
-	case address.Fixed || heir.Mode != config.ModeHook:
+	case address.Fixed || heir.Mode == config.ModeFixed || heir.Mode != config.ModeHook && !a.Move.Slow() || planned && a.drawnAway[address.IP]:
 		address.Giver = 0
 	case planned && to != a.Self:
 		address.Giver = cmp.Or(address.Giver, a.Self) // If there is one, the network never left it.
@@ -233,6 +236,7 @@ func (a *Addresses) hold(address cluster.Address) {
 	delete(a.handovers, address.IP)
 	a.held[address.IP], a.homeView = held, nil
 	delete(a.refused, address.IP)
+	delete(a.drawnAway, address.IP)
 	a.Service.Hold(address)
 	a.Takeover.Inherited(address.IP)
 	a.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)

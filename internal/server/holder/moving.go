@@ -27,6 +27,7 @@ type Mover struct {
 	*part.Env
 	addresses   *Addresses
 	connections Connections
+	invitations *Invitations
 
 	departures map[netip.Addr]*departure
 	sentHomeAt time.Time
@@ -66,6 +67,10 @@ func (m *Mover) MoveOne(heirOf func(cluster.Address) ident.Incarnation, ready fu
 		case heir == 0 || heir == m.Self:
 		case !m.View.Reachable(ip):
 			m.addresses.give(address, heir)
+		case m.invitations.precede(address, heir): // The network moves several in the time of one.
+			if ready(ip) {
+				m.invitations.invite(address, heir)
+			}
 		case !moved && ready(ip):
 			if moved = true; len(m.departures) == 0 {
 				m.handAddress(address, heir)

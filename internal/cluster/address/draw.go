@@ -1,0 +1,164 @@
+package address
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+)
+
+// draw is one stretch of asking the network to deliver an address here. Where moves are slow, that the network has been
+// told does not mean that it has obeyed: only a packet shows that.
+type draw struct {
+	ctx   context.Context
+	stop  context.CancelFunc
+	ip    netip.Addr
+	epoch ident.Epoch
+	held  chan struct{} // Closed once this server holds the address.
+	done  chan struct{} // Closed once it asks no more.
+
+	asking  outcome
+	toldAt  atomic.Pointer[time.Time] // When the first request that succeeded was begun.
+	arrived atomic.Bool
+	// unseen is how long after toldAt the address counts as drawn though no packet has shown it, as a time.Duration.
+	unseen atomic.Int64
+}
+
+func (d *draw) told(at time.Time) { d.toldAt.CompareAndSwap(nil, &at) }
+
+func (d *draw) toldFor(span time.Duration) bool {
+	at := d.toldAt.Load()
+	return at != nil && time.Since(*at) >= span
+}
+
+// drawn is false for a nil draw.
+func (d *draw) drawn() bool {
+	return d != nil && (d.arrived.Load() || d.toldFor(time.Duration(d.unseen.Load())))
+}
+
+// failure is that of the last request, if more are to follow.
+func (d *draw) failure() error {
+	if d == nil || d.ctx.Err() != nil {
+		return nil
+	}
+	return d.asking.failure()
+}
+
+// startDraw asks until the draw is stopped. The address counts as drawn when unseen has passed since the network was told.
+func (f *floating) startDraw(ip netip.Addr, epoch ident.Epoch, held bool, unseen time.Duration) *draw {
+	d := &draw{ip: ip, epoch: epoch, held: make(chan struct{}), done: make(chan struct{})}
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	if d.unseen.Store(int64(unseen)); held {
+		close(d.held)
+	}
+	f.running.Go(func() {
+		defer close(d.done)
+		f.attract(d)
+	})
+	return d
+}
+
+// fetch is startDraw for an address that is elsewhere, and so has arrived with its first packet.
+func (f *floating) fetch(ip netip.Addr, epoch ident.Epoch, held bool) *draw {
+	d := f.startDraw(ip, epoch, held, f.move.Longest)
+	if f.move.Longest > 0 {
+		f.running.Go(func() {
+			err := watchArrivals(d.ctx, ip, func() bool {
+				if d.arrived.Store(true); f.onArrived != nil {
+					f.onArrived(ip)
+				}
+				return false
+			})
+			if err != nil && d.ctx.Err() == nil {
+				f.log.Warn("cannot see when an address arrives, so it is taken to after addresses.move_time", "address", ip, "error", err)
+				d.unseen.Store(int64(f.move.Usual))
+				f.blind.Store(true)
+			}
+		})
+	}
+	return d
+}
+
+// Draw implements Ahead.
+func (f *floating) Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d := f.takeAhead(ip, epoch)
+	switch {
+	case f.stopped || checkIPv4(ip) != nil:
+		return cluster.Failing
+	case d == nil:
+		d = f.fetch(ip, epoch, false)
+	}
+	switch f.ahead[ip] = d; {
+	case d.arrived.Load():
+		return cluster.Arrived
+	case d.failure() != nil || f.unfit() != nil:
+		return cluster.Failing
+	case f.blind.Load():
+		return cluster.Unseen
+	case d.toldFor(f.move.Usual):
+		return cluster.Due
+	}
+	return cluster.Travelling
+}
+
+// takeAhead returns the draw that went ahead of an epoch, if there is one, and stops that of any other.
+func (f *floating) takeAhead(ip netip.Addr, epoch ident.Epoch) *draw {
+	d := f.ahead[ip]
+	if delete(f.ahead, ip); d != nil && d.epoch != epoch {
+		d.stop()
+		return nil
+	}
+	return d
+}
+
+// Abandon implements Ahead.
+func (f *floating) Abandon(ip netip.Addr) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.takeAhead(ip, 0)
+}
+
+// Yield implements Ahead.
+func (f *floating) Yield(ip netip.Addr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t := f.tenures[ip]
+	if t == nil || t.ctx.Err() != nil || t.draw == nil || !t.draw.drawn() && !t.draw.toldFor(f.move.Usual) {
+		return false
+	}
+	t.draw.stop()
+	ctx, cancel := context.WithCancel(t.ctx)
+	t.endYield = cancel
+	t.heardAt.Store(new(time.Now()))
+	f.running.Go(func() {
+		_ = watchArrivals(ctx, ip, func() bool { // If it fails, the address goes when it is due.
+			t.heardAt.Store(new(time.Now()))
+			return clock.Pause(ctx, lookEvery)
+		})
+	})
+	return true
+}
+
+// Idle implements Ahead.
+func (f *floating) Idle(ip netip.Addr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t := f.tenures[ip]
+	return t != nil && t.endYield != nil && time.Since(*t.heardAt.Load()) >= min(f.move.Usual, idleAfter)
+}
+
+// Reclaim implements Ahead. The heir's request may yet take effect before this one, so a packet proves nothing.
+func (f *floating) Reclaim(ip netip.Addr) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t := f.tenures[ip]; t != nil && t.ctx.Err() == nil && t.endYield != nil {
+		t.endYield()
+		t.draw, t.endYield = f.startDraw(ip, t.epoch, true, f.move.Usual), nil
+	}
+}

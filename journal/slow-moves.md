@@ -1,0 +1,51 @@
+# Addresses that take seconds to move
+
+**Problem.** A cloud accepts a move at once and carries it out 2 to 20 s later, and a second request may restart the first. fcf2955 took the hook's exit for the move's end.
+So an heir heard nothing for 1.5 s and passed the address on, a hook was killed at 10 s, a stall of 0.5 s cost a whole move, and a drain lost all signalling for the move's length.
+A model that tried the release as a provider found these, with `fence-async-hook-bounces-address`, `fence-slow-hook-never-finishes` and `scenarios/slow-moves.yaml`.
+
+## When has an address come?
+
+| Option | Why not, or why |
+|---|---|
+| Require hooks to wait | Each user would have to get that right, and ARP and BGP have no hook. |
+| Wait a configured time | Bills and drains would always pay for the slowest move. |
+| Learn the time from past moves | The first loss comes before any lesson, and an idle address teaches nothing. |
+| **The first packet**, with the configured time as a limit | A packet socket sees it in any mode and engine, before the machine has the address. It is open only during a move. |
+
+A hook that does nothing cannot be told from a cloud that needs 20 s. So by default such an heir now keeps an address for about 28 s, where it kept it for 1.5 s. A hook that fails is still found in 1 s, and `move_time` shortens the wait.
+
+## A stall
+
+| Option | Why not, or why |
+|---|---|
+| A longer lease | A server that is cut off would act for longer. |
+| Ask for the address at once, and take the request back if the server wakes | A loss would cost the move alone. But each stall costs two requests, and perhaps a second gap. Not built. |
+| **Put off only the report** | The gate shuts as before, and no safety rests on it. |
+
+Waiting as long as a move takes would bound the regret best, but doubles the silence of each real loss. 0.3 of it bridges 0.5 s with moves of 2 s, and keeps a loss within 700 ms of the move.
+It gives up the scenario's goal of 2,200 ms at the 99th percentile, which only a takeover without any wait meets.
+
+## A drain
+
+| Option | Why not, or why |
+|---|---|
+| Hand over first, and pass audio on (fcf2955) | Signalling is lost for the whole move. A cloud that checks sources also drops all that the heir sends. |
+| The same, with signalling and TCP tunnelled both ways | It needs a new path for every kind of packet, behind the gate. |
+| **Move first, and hand over at the first packet** | The hand-over is the ordinary one. Nothing new is stored, and a hook that fails costs nothing. |
+
+The first way stays for an address that its holder cannot serve, and for a cluster whose upgrade is not finished.
+
+## Numbers
+
+`slow-moves` cut down to 4 servers, 700 phones and 70 calls, with a lease of 160 ms, on three cores of a busy machine. Worst silence in ms, one run each:
+
+| | Machine lost | Stall of 0.5 s | Drain |
+|---|---|---|---|
+| Without the wait for a stall | 2,185 | 2,182 | |
+| With it | 2,643 and 2,640 | 548 | 60 |
+
+## Wrong guesses
+
+- A first cut with 6 servers, 3 members, 4,000 phones and delay lines did not fit three cores, and showed only starvation.
+- The lab's judge counted the announcement of a server that had rejoined as an act of its fenced incarnation. It now allows gratuitous ARP, and nothing else, from a later incarnation where moves take time.

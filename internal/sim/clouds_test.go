@@ -42,7 +42,7 @@ func TestASlowAddressMovesOnceForOneLoss(t *testing.T) {
 
 func TestAShortStallCostsItsOwnLengthWhereMovesAreSlow(t *testing.T) {
 	inClouds(t, func(s *stage, _ time.Duration, a, b *end) {
-		s.world.faults.strike(Fault{Kind: Pause, For: 500 * time.Millisecond}, s.nodeOf(a))
+		s.world.faults.strike(Fault{Kind: Freeze, For: 500 * time.Millisecond}, s.nodeOf(a))
 		s.talkFor(5*time.Second, 600*time.Millisecond, a, b)
 		s.nobodyWasReplaced()
 	})

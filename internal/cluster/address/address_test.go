@@ -278,7 +278,7 @@ func (*switchGate) Unguard(netip.Addr) error { return nil }
 func startHook(t *testing.T, gate Gate, timeout time.Duration, script string) (Mover, func() []string) {
 	log := filepath.Join(t.TempDir(), "log")
 	mover, err := New(Config{
-		Addresses: config.Addresses{Mode: config.ModeHook, Hook: []string{"sh", "-c", `echo "$1=$2" >>"$0"; n=$(wc -l <"$0"); ` + script, log}},
+		Addresses: config.Addresses{Mode: config.ModeHook, MoveTime: time.Millisecond, Hook: []string{"sh", "-c", `echo "$1=$2" >>"$0"; n=$(wc -l <"$0"); ` + script, log}},
 		Gate:      gate, HookTimeout: timeout, Log: slog.New(slog.DiscardHandler),
 	})
 	nettest.Must(t, err)
@@ -412,7 +412,7 @@ func TestAnAddressIsLetGoOnlyOnceItsHeirHasIt(t *testing.T) {
 	l, released := newLAN(t), filepath.Join(t.TempDir(), "release")
 	var drawnAway atomic.Bool
 	mover, err := New(Config{
-		Addresses: config.Addresses{Mode: config.ModeHook, Interface: "near", Hook: []string{"sh", "-c", `touch "$0/$1"`, filepath.Dir(released)}},
+		Addresses: config.Addresses{Mode: config.ModeHook, Interface: "near", MoveTime: time.Millisecond, Hook: []string{"sh", "-c", `touch "$0/$1"`, filepath.Dir(released)}},
 		Link:      l.link, Gate: openGate(), Giving: func(netip.Addr) bool { return !drawnAway.Load() }, Log: slog.Default(),
 	})
 	nettest.Must(t, err)
@@ -431,7 +431,7 @@ func TestAnAddressIsLetGoOnlyOnceItsHeirHasIt(t *testing.T) {
 func TestAHookThatItsLeashEndsForALapseHasNotFailed(t *testing.T) {
 	var runs atomic.Int32
 	mover, err := New(Config{
-		Addresses: config.Addresses{Mode: config.ModeHook, Hook: []string{"sh", "-c", "exit 0"}}, Gate: openGate(), Log: slog.New(slog.DiscardHandler),
+		Addresses: config.Addresses{Mode: config.ModeHook, MoveTime: time.Millisecond, Hook: []string{"sh", "-c", "exit 0"}}, Gate: openGate(), Log: slog.New(slog.DiscardHandler),
 		Leash: func(command *exec.Cmd) { runs.Add(1); command.Args[2] = fmt.Sprint("exit ", LeashLapsed) },
 	})
 	nettest.Must(t, err)

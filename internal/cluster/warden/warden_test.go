@@ -33,7 +33,8 @@ import (
 )
 
 const (
-	secretVariable = "STAYLINE_TEST_SECRET"
+	secretVariable   = "STAYLINE_TEST_SECRET"
+	patienceVariable = "STAYLINE_TEST_PATIENCE"
 	// The lease is long, so that no test depends on how busy the machine is.
 	testLease                      = lease.Max
 	victim, heir ident.Incarnation = 1, 2
@@ -80,8 +81,9 @@ func startServer(ctx context.Context, secret keys.Secret) (*server, error) {
 			}
 		}
 	}()
+	patience, _ := time.ParseDuration(os.Getenv(patienceVariable))
 	s.Warden, err = Start(ctx, Config{
-		Endpoint: endpoint, Secret: secret, Lease: testLease, Page: page, Gate: s.gate.Key(), Log: slog.Default(),
+		Endpoint: endpoint, Secret: secret, Lease: testLease, Patience: patience, Page: page, Gate: s.gate.Key(), Log: slog.Default(),
 		OnVerdict: func(v lease.Verdict) { s.verdicts <- v }, OnReopen: func(clock.Boot) {}, OnRemade: func() {},
 		OnUnanswered: func([]ident.NodeName) {},
 	})
@@ -327,5 +329,20 @@ func TestServerExcusesAWardenThatDoesNotRun(t *testing.T) {
 	nettest.Must(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
 	if n, err := conn.Read(buffer); err != nil || string(buffer[:n]) != "while it did not" {
 		t.Fatalf("the first excuse came %s (%v)", buffer[:max(n, 0)], err)
+	}
+}
+
+func TestAServerThatIsStoppedForLessThanItsPatienceGoesOn(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	t.Setenv(patienceVariable, "1m")
+	s := newScene(t)
+	process, _, audio := s.stubborn()
+	nettest.Must(t, process.Signal(syscall.SIGSTOP))
+	s.await("silence", func() bool { return !audio(500 * time.Millisecond) })
+	nettest.Must(t, process.Signal(syscall.SIGCONT))
+	if !audio(30 * time.Second) {
+		t.Error("its gate has been shut for good")
 	}
 }

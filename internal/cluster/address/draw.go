@@ -42,10 +42,10 @@ func (d *draw) drawn() bool {
 
 // failure is that of the last request, if more are to follow.
 func (d *draw) failure() error {
-	if d == nil || d.ctx.Err() != nil {
-		return nil
+	if d != nil && d.ctx.Err() == nil {
+		return d.asking.failure()
 	}
-	return d.asking.failure()
+	return nil
 }
 
 // startDraw asks until the draw is stopped. The address counts as drawn when unseen has passed since the network was told.

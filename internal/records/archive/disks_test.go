@@ -125,6 +125,7 @@ func (s *site) edit(i int, statement string) {
 }
 
 func TestAnArchiveThatSaysMoreThanItHoldsIsMended(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]string{
 		"its serial":             `UPDATE holding SET rev = rev | 1 << 60`,
 		"an index of the tenant": `UPDATE reached SET tenant = 'tenant9'`,
@@ -155,6 +156,7 @@ func zeroSomePages(content []byte) (int, []byte) {
 }
 
 func TestADamagedArchiveIsCopiedAgain(t *testing.T) {
+	t.Parallel()
 	id := string(record(777).ID)
 	for name, damage := range map[string]func([]byte) (int, []byte){
 		"pages":  zeroSomePages,
@@ -213,6 +215,7 @@ func TestTheLastCopyStaysThoughDamagedAndCanBeSalvaged(t *testing.T) {
 }
 
 func TestAnotherClustersArchiveIsSetAside(t *testing.T) {
+	t.Parallel()
 	for _, release := range []string{"this", "earlier"} {
 		t.Run(release, func(t *testing.T) {
 			r := newReceiver(t)

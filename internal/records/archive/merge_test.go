@@ -105,3 +105,28 @@ func TestAJoinerIsNotRemovedWhileItAloneHoldsRecords(t *testing.T) {
 	storetest.Eventually(t, "the removal is accepted", func() bool { return retire() == nil })
 	s.expectAll()
 }
+
+func TestRecordsOfAHistoryThatTheOperatorGivesUpAreMergedBack(t *testing.T) {
+	s := newSite(t, nil)
+	s.Stop(1)
+	storetest.Eventually(t, "the removal is accepted", func() bool { return s.operator().Retire(t.Context(), s.Member(1).Name) == nil })
+	storetest.Eventually(t, "it has ended", func() bool { return len(s.states()) == 2 })
+	withArchive := s.Archive
+	s.Archive = nil
+	s.Stop(2, 3)
+	s.Up(2, 3)
+	s.write(20)
+	s.Stop(2, 3)
+	s.Archive = withArchive
+	s.forceFirst()
+	s.Launch(2)
+	storetest.Eventually(t, "it asks for the operator", func() bool { return strings.Contains(s.Nodes[2].Waiting(), "store/unmerged/") })
+	s.Stop(2)
+	for log, to := range map[string]string{"raft-*": "aside", "ledger-*": "unmerged"} {
+		found, _ := filepath.Glob(filepath.Join(s.DataDir(2), "store", log))
+		folder := filepath.Join(s.DataDir(2), "store", to)
+		nettest.Must(t, errors.Join(os.MkdirAll(folder, 0o700), os.Rename(found[0], filepath.Join(folder, filepath.Base(found[0])))))
+	}
+	s.Up(2)
+	s.awaitAllAt(1)
+}

@@ -14,6 +14,7 @@ import (
 
 // Each case kills every member as soon as a change has reached one step, in a cluster of its own.
 func TestACrashAtAnyStepOfAChangeOfMembers(t *testing.T) {
+	t.Parallel()
 	const root, ledger = 0, 1
 	type step func(s *site, changed cluster.Member) bool
 	seat := func(log int, holds func(seated, votes bool) bool) step {

@@ -17,6 +17,7 @@ import (
 )
 
 func TestADamagedDatabaseIsNeverServed(t *testing.T) {
+	t.Parallel()
 	const value = "a value that no other page holds"
 	for name, damage := range map[string]func([]byte) []byte{
 		"zeroed pages": func(file []byte) []byte { return append(file[:8192], make([]byte, len(file)-8192)...) },

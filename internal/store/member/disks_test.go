@@ -3,6 +3,7 @@ package member_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -129,6 +130,7 @@ func TestAKeptDiskResumes(t *testing.T) {
 }
 
 func TestABadDiskRejoinsAsALearner(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*site) func(){
 		"old":   func(s *site) func() { return s.oldCopy() },
 		"empty": func(s *site) func() { return func() { s.Wipe(s.t, 1) } },
@@ -164,6 +166,7 @@ func TestABadDiskRejoinsAsALearner(t *testing.T) {
 
 // Node 2 holds the only sound copy of some writes. Plain Raft lets 1 and 3 elect each other and lose them.
 func TestABadDiskAndALaggardWaitForTheThird(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			s := newSite(t, 3)
@@ -237,6 +240,7 @@ func TestASoleFounderOfAGrownClusterRejoins(t *testing.T) {
 }
 
 func TestTheWholeClusterRestarts(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			s, all := newSite(t, size), []int{1, 2, 3, 4, 5}[:size]
@@ -365,18 +369,15 @@ func TestALearnersStaleLeaderDoesNotHoldUpARestart(t *testing.T) {
 	}
 	leader := s.Leader(t, s.client)
 	followers := slices.DeleteFunc([]int{1, 2, 3, 4}, func(i int) bool { return i == leader })[:2]
+	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
 	s.Launch(5)
-	storetest.Eventually(t, "it is a learner", func() bool {
-		if s.Nodes[5].Waiting() == "" { // It was promoted between two looks.
-			s.Stop(5)
-			s.Wipe(t, 5)
-			s.Launch(5)
-		}
-		return strings.Contains(s.Nodes[5].Waiting(), "catching up as a learner")
-	})
+	s.Archive = nil
+	storetest.Eventually(t, "it is a learner", func() bool { return strings.Contains(s.Nodes[5].Waiting(), "catching up as a learner") })
 	s.Stop(followers...)
 	time.Sleep(3 * time.Second) // The leader steps down.
 	s.Launch(followers...)
-	s.AwaitVoting(1, 2, 3, 4, 5)
+	s.AwaitVoting(1, 2, 3, 4)
+	s.Stop(5)
+	s.Up(5)
 	s.expectAll()
 }

@@ -75,6 +75,7 @@ func (s *site) awaitMended(key, value string, nodes ...int) {
 }
 
 func TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		key, value, flipped string
 		untallied           []int

@@ -133,6 +133,7 @@ func TestADiskIsForcedOnlyAtItsOwnEndpoint(t *testing.T) {
 
 // Both members hold each confirmed write, and neither has the last commit on its disk.
 func TestAForceKeepsEveryConfirmedWriteThatItsMemberHolds(t *testing.T) {
+	t.Parallel()
 	for i := 1; i <= 2; i++ {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
@@ -195,6 +196,7 @@ func TestAMemberWithAFullDiskThatFindsALeaderKeepsNoOrderToForce(t *testing.T) {
 }
 
 func TestALedgerThatAForceBeganStands(t *testing.T) {
+	t.Parallel()
 	const wholeMachine = "with no notes or headers either"
 	forgetLedger := func(s *site) {
 		storetest.Do(s.t, s.client, store.Txn{Then: []store.Op{{Key: "member/ledger", Delete: true}}})

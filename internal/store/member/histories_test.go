@@ -46,6 +46,7 @@ func grown(t *testing.T) (*site, func()) {
 }
 
 func TestASoleFoundersBadDiskGivesWayToTheGrownCluster(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"old", "empty", "old and last"} {
 		t.Run(name, func(t *testing.T) {
 			s, restore := grown(t)
@@ -88,6 +89,7 @@ func TestAnOrderToFoundHoldsOnce(t *testing.T) {
 }
 
 func TestAFounderThatNotedOthersNeverServesAlone(t *testing.T) {
+	t.Parallel()
 	for disk, reason := range map[string]string{"old": "has joined since", "empty": "has been founded already", "forced": "has joined since"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
@@ -216,6 +218,7 @@ func TestANodeLearnsThatItsHistoryWasGivenUp(t *testing.T) {
 }
 
 func TestADiskThatIsNotItsOwnHoldsUpNoStart(t *testing.T) {
+	t.Parallel()
 	for name, source := range map[string]func(*site) string{
 		"cloned": func(s *site) string { return s.DataDir(1) },
 		"foreign": func(s *site) string {

@@ -29,11 +29,30 @@ func (r *raftServer) runClock(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-beats.C:
-			if waited >= r.log.pace().stretch() && len(r.ticks) == 0 {
-				r.ticks <- now
+		case <-beats.C:
+			if waited >= r.log.pace().stretch() {
+				r.tick(ctx)
 				waited = 0
 			}
+		}
+	}
+}
+
+func (r *raftServer) tick(ctx context.Context) {
+	select {
+	case r.ticks <- time.Time{}:
+	case <-ctx.Done():
+	}
+}
+
+// hurryFirstElection lets the first founder's timeout run out once all founders run, since it may not campaign yet.
+func (r *raftServer) hurryFirstElection(ctx context.Context) {
+	for r.seating > 0 && r.Lead() == 0 && clock.Pause(ctx, retryEvery) {
+		if seats := r.seats(); r.AppliedIndex() >= r.seating && seats[0].ID == r.id() && len(r.log.liveFollowers(r))+1 == len(seats) {
+			for range 2*electionTicks - 1 {
+				r.tick(ctx)
+			}
+			return
 		}
 	}
 }

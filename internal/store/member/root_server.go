@@ -264,7 +264,7 @@ func (r *raftServer) remove(ctx context.Context, s seat) error {
 func (r *raftServer) duties() []func(context.Context) {
 	step := func(ctx context.Context, lastHeard learners) error { return r.log.reconcileOnce(ctx, r, lastHeard) }
 	return []func(context.Context){
-		r.runClock, r.keepSaving, r.followStrides, r.syncSnapshots, r.runTally, r.keepComparing, r.vouchIfLeading,
+		r.runClock, r.hurryFirstElection, r.keepSaving, r.followStrides, r.syncSnapshots, r.runTally, r.keepComparing, r.vouchIfLeading,
 		func(ctx context.Context) { r.log.reconcile(ctx, r, step) },
 		func(ctx context.Context) { r.log.tidy(ctx, r) },
 	}

@@ -17,6 +17,7 @@ import (
 // etcd renames a leader's snapshot over its database, and then writes the snapshot's index into the file that it has
 // replaced. A loss of power can keep that write and undo the renaming.
 func TestAnOldDatabaseWithANewIndexIsNeverServed(t *testing.T) {
+	t.Parallel()
 	for name, snapshotKept := range map[string]bool{"beside the snapshot": true, "without it": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 3)

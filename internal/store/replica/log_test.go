@@ -151,6 +151,7 @@ func TestOldFilesAreDeleted(t *testing.T) {
 
 // Only the ledger's files are harmed: a sound root proves nothing about them.
 func TestABadLedgerDiskAndALaggardWaitForTheThird(t *testing.T) {
+	t.Parallel()
 	overwrite := func(t *testing.T, path string, at int64) {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		nettest.Must(t, err)

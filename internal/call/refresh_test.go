@@ -39,6 +39,24 @@ func TestARefreshThatIsUnderWayOutlivesATakeover(t *testing.T) {
 	})
 }
 
+// The heir holds the phone's address, so it has kept the 200 that its owner had no time to save.
+func TestALocalPhonesRefreshThatTheLostOwnerMadeIsNotRepeated(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Headers = weRefresh
+		a, _ := w.connect(desk, "101", w.phone("101"))
+		w.local = append(w.local, desk.Flow.Local.Addr())
+		desk.Headers = "Session-Expires: 90;refresher=uac\r\n" // Its 200 leaves the refreshing to us.
+		w.wait(44 * time.Second)
+		w.until(2*time.Second, func() bool { return a.Reinvites == 1 })
+		w.crash(gap)
+		w.wait(40 * time.Second)
+		expect(w, "the re-INVITEs of the heir", lastRequest(w, desk, sipgo.INVITE).CSeq().SeqNo>>16, 1)
+		w.wait(10 * time.Second)
+		expect(w, "the refreshes", a.Reinvites, 2)
+	})
+}
+
 // crowded is a call whose carrier's next turn is always minutes away.
 type crowded struct{ call.Machine }
 

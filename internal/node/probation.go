@@ -28,6 +28,9 @@ func (p *probation) next(ran time.Duration, last cluster.Server) time.Duration {
 	if ran > forgiveAfter {
 		p.last = 0
 	}
+	if last.Standing == cluster.Parted && ran < p.last && p.last >= health.PartedProof {
+		return p.last // The same cut has kept it from a lease.
+	}
 	least := againSteady
 	if last.Standing == cluster.Parted {
 		least = health.PartedProof

@@ -27,3 +27,12 @@ func TestAServerThatWasCutOffFromItsPhonesWaitsLongerForWork(t *testing.T) {
 		}
 	}
 }
+
+func TestOneCutBetweenSitesCountsOnce(t *testing.T) {
+	var waits probation
+	for i, fence := range []struct{ ran, want time.Duration }{{time.Hour, time.Minute}, {4 * time.Second, time.Minute}, {2 * time.Minute, 4 * time.Minute}} {
+		if got := waits.next(fence.ran, cluster.Server{Standing: cluster.Parted}); got != fence.want {
+			t.Errorf("after fence %d it waits %v, want %v", i, got, fence.want)
+		}
+	}
+}

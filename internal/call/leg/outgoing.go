@@ -231,6 +231,8 @@ func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
 	default:
 		if seq == s.Ack.Seq {
 			s.Route().followAnswer(flow)
+		} else if seq > s.Ack.Seq {
+			s.Timer.Confirm(res)
 		}
 		s.Ack.send(s, seq)
 	}

@@ -49,7 +49,10 @@ func (s Presence) settleProbe() {
 }
 
 // Spare is for a phone that is local to its heir, and so is to get no re-INVITE from the takeover.
-func (s Presence) Spare() { s.sparedUntil = s.Now.Add(10 * time.Second) }
+func (s Presence) Spare() {
+	s.sparedUntil = s.Now.Add(10 * time.Second)
+	s.Timer.Doubt(s.Now)
+}
 
 // askGently sends a spared end an empty INFO where OPTIONS has settled nothing, and reports whether it did. Only the dialog
 // can accept that. Any other outcome is left to a re-INVITE after all.

@@ -28,6 +28,8 @@ type Timer struct {
 	Minimum int `cbor:"5,keyasint,omitempty"`
 	// Lapses is when the side that does not refresh gives the session up (§10).
 	Lapses time.Time `cbor:"6,keyasint,omitzero"`
+	// doubted is when a refresh fell due that a lost owner may have made.
+	doubted time.Time
 }
 
 // Interval reads a header that has a number of seconds and parameters.
@@ -80,6 +82,21 @@ func (t *Timer) Renew(next Timer, now time.Time) {
 	next.Minimum = max(next.Minimum, t.Minimum)
 	*t = next
 	t.Restart(now)
+}
+
+// Doubt puts off a refresh that fell due under a lost owner, for as long as the answer to that owner's may take to come.
+func (t *Timer) Doubt(now time.Time) {
+	const answerTime = 4 * txn.T1
+	if t.Ours && txn.Due(t.Due, now) && t.Lapses.Sub(now) > 2*answerTime {
+		t.doubted, t.Due = t.Due, now.Add(answerTime)
+	}
+}
+
+// Confirm takes a 2xx to a lost owner's re-INVITE.
+func (t *Timer) Confirm(res *sipgo.Response) {
+	if !t.doubted.IsZero() {
+		t.Renew(GrantedTimer(res), t.doubted)
+	}
 }
 
 // Expired reports whether Due has come. Only a 2xx extends the session (§10), so Due is then set for the next try:

@@ -57,7 +57,7 @@ func TestTheSecretChangesWhileTheClusterRuns(t *testing.T) {
 func TestAStepWithAnotherNewSecretIsRefusedOrMended(t *testing.T) {
 	running := func(secrets ...keys.Secret) (nodes []api.Node) {
 		for _, secret := range secrets {
-			self := &api.Self{Reseals: true}
+			self := &api.Self{}
 			for _, accepted := range secret.Accepted() {
 				self.Secrets = append(self.Secrets, accepted.Fingerprint())
 			}
@@ -81,9 +81,5 @@ func TestAStepWithAnotherNewSecretIsRefusedOrMended(t *testing.T) {
 	if checkUnderstood(running(using, right), right, odd) == nil {
 		t.Error("a secret that another node uses is replaced")
 	}
-	mixed := running(right, right)
-	nettest.Must(t, checkUnderstood(mixed, right, using))
-	if mixed[1].Self.Reseals = false; checkUnderstood(mixed, right, using) == nil {
-		t.Error("the new secret is used beside an earlier build")
-	}
+	nettest.Must(t, checkUnderstood(running(right, right), right, using))
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -42,31 +41,13 @@ func (o *operator) lines(command string) []line {
 	return linesOf(o.T, strings.NewReader(o.run(command+" --json --dir c", 0, "")))
 }
 
-// covers reports whether a value has every field of an older one, unchanged.
-func covers(now, old any) bool {
-	switch old := old.(type) {
-	case line:
-		fields, _ := now.(line)
-		for name, value := range old {
-			if !covers(fields[name], value) {
-				return false
-			}
-		}
-		return true
-	case []any:
-		items, _ := now.([]any)
-		return slices.EqualFunc(items, old, covers)
-	}
-	return reflect.DeepEqual(now, old)
-}
-
 func (o *operator) wantAll(what string, now, old []line) {
 	o.Helper()
 	if len(now) != len(old) || len(old) == 0 {
 		o.Errorf("%d %s, but format 1 had %d", len(now), what, len(old))
 	}
 	for _, want := range old {
-		if !slices.ContainsFunc(now, func(got line) bool { return covers(got, want) }) {
+		if !slices.ContainsFunc(now, func(got line) bool { return openingtest.Covers(got, want) }) {
 			o.Errorf("one of the %s is missing or has changed: %v", what, want)
 		}
 	}

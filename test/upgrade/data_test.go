@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"stayline/internal/base/nettest"
+	"stayline/internal/ledger/opening/openingtest"
 )
 
 // use provisions the cluster, and has phones register and make calls.
@@ -48,24 +48,6 @@ func (c *cluster) holdings(b build, commands ...string) holdings {
 	return all
 }
 
-// covers reports whether a value has every field of an older one, unchanged.
-func covers(now, old any) bool {
-	switch old := old.(type) {
-	case map[string]any:
-		fields, _ := now.(map[string]any)
-		for name, value := range old {
-			if !covers(fields[name], value) {
-				return false
-			}
-		}
-		return true
-	case []any:
-		items, _ := now.([]any)
-		return slices.EqualFunc(items, old, covers)
-	}
-	return reflect.DeepEqual(now, old)
-}
-
 func (c *cluster) expect(when string, old holdings, commands ...string) {
 	c.Helper()
 	for command, now := range c.holdings(current, commands...) {
@@ -73,7 +55,7 @@ func (c *cluster) expect(when string, old holdings, commands ...string) {
 			c.Errorf("%s, `%s` has %d lines and not %d", when, command, len(now), len(old[command]))
 		}
 		for _, want := range old[command] {
-			if !slices.ContainsFunc(now, func(got any) bool { return covers(got, want) }) {
+			if !slices.ContainsFunc(now, func(got any) bool { return openingtest.Covers(got, want) }) {
 				c.Errorf("%s, `%s` lacks %v", when, command, want)
 			}
 		}

@@ -3,6 +3,7 @@ package warden
 import (
 	"bytes"
 	"fmt"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,15 +42,13 @@ func watch(pid int) (*watched, error) {
 
 // look gives the last answer again if that is recent.
 func (w *watched) look(now clock.Boot) state {
-	// The flag is set well before a killed process's descriptors close, which waits for its memory and packet rings.
-	const exiting = 4
 	if now.Sub(w.lookedAt) < lookEvery {
 		return w.state
 	}
 	w.lookedAt = now
 	n, _ := unix.Pread(w.stat, w.buffer[:], 0) // It reads nothing once the thread is gone, and the line then closes.
-	switch letter, flags := parseStat(w.buffer[:max(n, 0)]); {
-	case flags&exiting != 0:
+	switch letter, dying := parseStat(w.buffer[:max(n, 0)]); {
+	case dying:
 		w.state = gone
 	case letter != 'T' && letter != 't':
 		w.state, w.used = running, 0
@@ -70,21 +69,30 @@ func processorTime(pid int) time.Duration {
 	return time.Duration(ts.Nano())
 }
 
-// parseStat returns the state and the flags of a stat file (proc_pid_stat(5)), or zeros.
-func parseStat(stat []byte) (letter byte, flags uint64) {
-	const flagsField = 6
+// parseStat returns the state in a thread's stat file (proc_pid_stat(5)), and whether the thread is on its way out.
+// A fatal signal is pending from the moment that it is sent. The flags follow only once the thread has had a core,
+// and the process's descriptors close later still.
+func parseStat(stat []byte) (letter byte, dying bool) {
+	const (
+		flagsField, pendingField = 6, 28
+		exiting, signalled       = 0x4, 0x400
+	)
 	field := 0
 	for value := range bytes.FieldsSeq(stat[bytes.LastIndexByte(stat, ')')+1:]) {
 		switch field {
 		case 0:
 			letter = value[0]
 		case flagsField:
-			for _, digit := range value {
-				flags = 10*flags + uint64(digit-'0')
-			}
-			return letter, flags
+			dying = hasAny(value, exiting|signalled)
+		case pendingField:
+			return letter, dying || hasAny(value, 1<<(unix.SIGKILL-1))
 		}
 		field++
 	}
-	return 0, 0
+	return letter, dying
+}
+
+func hasAny(decimal []byte, bits uint64) bool {
+	number, _ := strconv.ParseUint(string(decimal), 10, 64) // The kernel wrote it.
+	return number&bits != 0
 }

@@ -65,7 +65,7 @@ func (r ackRules) install(conn *nftables.Conn) error {
 	if err := conn.AddSet(r.equal, equalBytes()); err != nil {
 		return err
 	}
-	fill(conn, r.chain, append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
+	fill(conn, r.chain, append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}), stampAudio(),
 		r.dropOtherACKs(isRestrictedBareACK(), 0), r.dropOtherACKs(isRestrictedBareACK(), 1),
 		r.dropOtherACKs(isStrictACK(), 0), r.dropOtherACKs(isStrictACK(), 1))
 	return nil

@@ -14,7 +14,8 @@ import (
 // All nodes in a network namespace share one table, and that of connections.go. Its rules never change:
 //
 //	chain egress-DEVICE:  jump gate
-//	chain gate:           for UDP, which is nearly every packet, the rule on @slots below
+//	chain gate:           drop audio whose stamp is not @fresh (freshness.go)
+//	                      for UDP, which is nearly every packet, the rule on @slots below
 //	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN, unless it is in @resetting
 //	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
@@ -50,7 +51,7 @@ const (
 type ruleset struct {
 	table                            *nftables.Table
 	slots, leased, barred, addresses *nftables.Set
-	resetting                        *nftables.Set
+	resetting, fresh                 *nftables.Set
 	acks                             ackRules
 }
 
@@ -60,7 +61,7 @@ func newRuleset() ruleset {
 		return &nftables.Set{Table: table, Name: name, HasTimeout: true, KeyType: nftables.TypeMark, KeyByteOrder: binaryutil.NativeEndian}
 	}
 	return ruleset{
-		table: table, acks: newACKRules(table.Name),
+		table: table, acks: newACKRules(table.Name), fresh: newFreshSet(table),
 		resetting: &nftables.Set{Table: table, Name: "resetting", HasTimeout: true, KeyType: nftables.TypeIPAddr},
 		slots: &nftables.Set{
 			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
@@ -80,11 +81,12 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 			return err
 		}
 	}
+	if err := conn.AddSet(r.fresh, freshPairs()); err != nil {
+		return err
+	}
 	gate := fill(conn, &nftables.Chain{Table: r.table, Name: gateChain},
-		append([]expr.Any{
-			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1},
-			&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
-		}, r.acceptLeased()...),
+		r.dropStaleAudio(),
+		append(isUDP(), r.acceptLeased()...),
 		r.dropSocketlessResets(),
 		r.markBySource(unix.ETH_P_IP, 12),
 		r.markBySource(unix.ETH_P_ARP, 14),

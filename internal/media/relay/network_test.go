@@ -6,9 +6,11 @@ import (
 	"net/netip"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/nettest"
 )
 
@@ -69,4 +71,36 @@ func TestRingServesAMachineWithASecondInterface(t *testing.T) {
 	if after := phones.kernelCount(t, "Icmp", "InDestUnreachs"); after != before {
 		t.Errorf("the phones' count of ICMP unreachables went from %s to %s", before, after)
 	}
+}
+
+func TestAudioThatWaitedForARPIsDropped(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	w := newWired(t, nil)
+	go func() {
+		for clock.Pause(t.Context(), 100*time.Millisecond) {
+			w.config.Gate.(carelessGate).Extend(clock.BootNow().Add(3 * time.Second))
+		}
+	}()
+	a, b := w.call(t)
+	relay := &netlink.Neigh{LinkIndex: w.farLink.Attrs().Index, IP: w.ip.AsSlice(), HardwareAddr: w.nearLink.Attrs().HardwareAddr, State: netlink.NUD_PERMANENT}
+	router := &netlink.Neigh{LinkIndex: w.nearLink.Attrs().Index, IP: neighbourIP.AsSlice(), HardwareAddr: w.farLink.Attrs().HardwareAddr, State: netlink.NUD_REACHABLE}
+	check(t, netlink.LinkSetARPOff(w.farLink))
+	check(t, netlink.NeighSet(relay))
+	for range 10 { // On a busy machine the relay itself may drop a packet, or the kernel give up.
+		a.speak()
+		time.Sleep(500 * time.Millisecond)
+		check(t, w.near.NeighSet(router))
+		if got, _ := b.receive(100 * time.Millisecond); got != nil {
+			t.Fatal("a packet left after 0.5 s")
+		}
+		check(t, w.near.NeighDel(router))
+	}
+	check(t, w.near.NeighSet(router))
+	b.carry(b.spec.Anchor, func() []byte { // One too long for the ring takes the same way, without a wait.
+		data := append(a.next(), make([]byte, 600)...)
+		a.send(data, a.spec.Anchor)
+		return data
+	})
 }

@@ -1,0 +1,73 @@
+package gate
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// The kernel keeps a packet for up to 3 s while it waits for an answer to ARP, and that queue lies between the IP output
+// hook and the gate. So the first writes the time into the priority of audio, and the second drops what has grown old.
+// The time is the top of the clock's low 32 bits: it counts in steps of 34 ms, and wraps after 4.3 s.
+const (
+	stampStep uint32 = 1 << 25
+	stampMask        = ^(stampStep - 1)
+	stampTag  uint32 = 0x53a0
+	// freshSteps lets audio wait for 100 to 134 ms.
+	freshSteps = 4
+	// audioTOS is the code point EF, which only audio has.
+	audioTOS = 46 << 2
+)
+
+func newFreshSet(table *nftables.Table) *nftables.Set {
+	return &nftables.Set{Table: table, Name: "fresh", Concatenation: true, KeyType: nftables.MustConcatSetType(nftables.TypeClassID, nftables.TypeTimeDate)}
+}
+
+// freshPairs pairs each stamp with the times at which it may pass.
+func freshPairs() (elements []nftables.SetElement) {
+	for step := range stampMask/stampStep + 1 {
+		for age := range uint32(freshSteps) {
+			elements = append(elements, nftables.SetElement{Key: slices.Concat(markBytes(step*stampStep|stampTag), timeBytes((step+age)*stampStep|stampTag))})
+		}
+	}
+	return elements
+}
+
+func timeBytes(low uint32) []byte { return binary.NativeEndian.AppendUint64(nil, uint64(low)) }
+
+// loadStamp puts the present one in nextRegister.
+func loadStamp() []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: metaTime, Register: nextRegister},
+		&expr.Bitwise{SourceRegister: nextRegister, DestRegister: nextRegister, Len: 8, Mask: timeBytes(stampMask), Xor: timeBytes(stampTag)},
+	}
+}
+
+// stampAudio is for packets that have one of our marks.
+func stampAudio() []expr.Any {
+	return slices.Concat([]expr.Any{
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 1, Len: 1},
+		&expr.Cmp{Register: register, Data: []byte{audioTOS}},
+	}, isUDP(), loadStamp(), []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: nextRegister},
+		&expr.Verdict{Kind: expr.VerdictAccept},
+	})
+}
+
+func (r ruleset) dropStaleAudio() []expr.Any {
+	return slices.Concat(hasPriority(Priority(^stampMask), Priority(stampTag)), loadStamp(), []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register},
+		&expr.Lookup{SourceRegister: register, SetName: r.fresh.Name, SetID: r.fresh.ID, Invert: true},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	})
+}
+
+func isUDP() []expr.Any {
+	return []expr.Any{
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1},
+		&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
+	}
+}

@@ -46,7 +46,8 @@ events, so a bill depended on the order in which a call heard of things, and eve
 
 | Guess | What showed it | Now |
 |---|---|---|
-| A suspended server is still a witness. | A story in which it is also cut off from the ends. It sends no probes, so it cannot know. | `health.Hearing` distrusts stops that coincide. |
+| A suspended server is still a witness. | A story in which it is also cut off from the ends. It sends no probes, so it cannot know. | `health.Witness` distrusts stops that coincide. |
+| Other audio on the same server vouches for a stop. | In the lab, 1 of 520 bills was 5.7 s short without a doubt. Its audio stopped 8.3 s after its address had been announced, which fits a router's giving up ARP. | Each address is judged alone, and a late stop needs other audio. |
 | A late BYE without a known outage should be billed only to when the trouble ended. | A server that merely doubted its reach then billed 1.5 s short, in 1 of 300 drain seeds. | The edge names the slow move instead. |
 | The request that a 200 answers bounds when it was first sent. | An heir repeats the INVITE. 5 of 3,900 seeds had too little doubt. | The last provisional response bounds it. |
 | Three copies may each be 0.4 s early or late. | A thaw and a delayed datagram passed for them, in 1 of 20,000 seeds. | They may only be late. |

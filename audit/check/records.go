@@ -15,6 +15,8 @@ const (
 	calmError    history.Time = 0.2
 	// takeover is how long an address that moves may be without a holder, beyond billingError.
 	takeover history.Time = 1
+	// arpLasts is for how long a router surely delivers to a server that has stopped answering ARP.
+	arpLasts history.Time = 2
 	// unsaved is how long the caller's ACK may wait for its save: 250 ms, and the write.
 	unsaved history.Time = 0.3
 )
@@ -165,13 +167,25 @@ func (c *checker) doubt(call history.Call, leg history.Leg, b bill, end history.
 		c.broken("P6: the true length is within a record's doubt", end.To, "%s lasted %.3f s and is billed %+v", c.describe(leg.ID), float64(least), b)
 	}
 	faults := c.faultsIn(end)
-	// Audio that stops just as an outage begins may have been cut off by that.
+	// Audio that stops just as an outage begins may have been cut off by that, and later by a router that got no answer to ARP.
 	hides := func(f history.Fault) bool {
-		return !f.Outage || !c.witnessed(call, f) || end.From < f.From+billingError
+		return !f.Outage || !c.witnessed(call, f) || end.From < f.From+billingError || end.To > f.From+arpLasts && !c.onOneAddress(call)
 	}
 	if b.Doubt > 0 && !c.troubled(start) && (!c.troubled(end) || len(faults) > 0 && !slices.ContainsFunc(faults, hides)) {
 		c.broken("P6: a witnessed call has no doubt", end.To, "%s is billed %+v", c.describe(leg.ID), b)
 	}
+}
+
+// onOneAddress reports whether all of a call's audio came from one address, so that each end's vouches for the other's.
+func (c *checker) onOneAddress(call history.Call) bool {
+	addresses := map[string]bool{}
+	for _, leg := range c.legsOf[call.ID] {
+		for _, run := range c.heard[leg.ID] {
+			address, _, _ := strings.Cut(run.Source, ":")
+			addresses[address] = true
+		}
+	}
+	return len(addresses) == 1
 }
 
 // lasted reports whether a length fits the call's answer and an end within a span.

@@ -80,7 +80,7 @@ func (s *Server) Gap(to ident.Incarnation) { s.router.Gap(to) }
 // Report passes an anchor's report to the call's owner.
 func (s *Server) Report(report media.Report) {
 	ip := report.Anchor.Addr()
-	since := txn.Latest(s.absence.ListeningSince(), s.hearing.Since(&report), s.addresses.InheritedAt(ip), s.draws.Until(ip), s.removals.Until(ip))
+	since := txn.Latest(s.absence.ListeningSince(), s.witness.Since(&report), s.addresses.InheritedAt(ip), s.draws.Until(ip), s.removals.Until(ip))
 	report.Listened = max(0, report.At.Sub(since))
 	s.router.Report(report)
 }

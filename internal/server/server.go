@@ -46,7 +46,7 @@ type Server struct {
 	heartbeat *health.Heartbeat
 	reach     *health.Reach
 	absence   *health.Absence
-	hearing   *health.Hearing
+	witness   *health.Witness
 	draws     *health.Draws
 	removals  *health.Removals
 	links     *health.Links
@@ -145,7 +145,7 @@ func (s *Server) wire(cfg Config) {
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
 		Entry: s.entry, WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven, OnProbe: s.serving.NoteProbe, OnAnswer: s.serving.NoteAnswer,
 	})
-	s.hearing = health.NewHearing(s.outages)
+	s.witness = health.NewWitness(s.outages, func(anchor netip.AddrPort) { cfg.Relay.Ask(anchor) })
 	s.absence = health.NewAbsence(env, s.outages, s.reach, func(event call.Unreached) { s.owner.UnreachedAt(event) })
 	s.draws = health.NewDraws(health.DrawsConfig{
 		Env: env, InheritedAt: s.addresses.InheritedAt, Drawn: cfg.Addresses.Drawn, Tell: func(event call.Unreached) { s.owner.UnreachedAt(event) },

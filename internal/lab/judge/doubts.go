@@ -8,6 +8,9 @@ import (
 	"stayline/internal/lab/trace"
 )
 
+// arpLasts is for how long a router surely delivers to a server that has stopped answering ARP.
+const arpLasts = 2 * time.Second
+
 // judgeDoubt holds a record's doubt to both its halves: the true length is within it, and there is none where no fault
 // came between or a witness survived.
 func (j *judge) judgeDoubt(c *call, miss, slack time.Duration) {
@@ -43,8 +46,11 @@ func (j *judge) anchorsWitnessed(c *call, t trouble) bool {
 			return true
 		}
 		holders := j.history.addresses[e.pathAt(c.Ended).Anchor.Addr()].during(t.from, t.to)
-		// Audio that stops just as a fault suspends its server may have been cut off by that.
-		deafens := func(f *fault) bool { return holders.anyOn(f.Nodes) || c.Ended.Sub(f.At).Abs() < billingError }
+		// Audio that stops just as a fault suspends its server may have been cut off by that, and later by the router.
+		deafens := func(f *fault) bool {
+			into := c.Ended.Sub(f.At)
+			return holders.anyOn(f.Nodes) || into.Abs() < billingError || into > arpLasts
+		}
 		return len(holders) != 1 || slices.ContainsFunc(c.faults, func(f *fault) bool { return f.felt(t.from, t.to) && deafens(f) })
 	})
 }

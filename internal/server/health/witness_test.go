@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/media"
+	"stayline/internal/server/part"
 )
 
 func TestSuspendedServerVouchesForAStopUnlessACutWouldLookTheSame(t *testing.T) {
@@ -20,15 +24,18 @@ func TestSuspendedServerVouchesForAStopUnlessACutWouldLookTheSame(t *testing.T) 
 		reports []media.Report
 	}{
 		{"one stop", true, []media.Report{report(1, 15, 15.5)}},
-		{"as the suspension begins", false, []media.Report{report(1, 9.9, 10.4)}},
+		{"as the suspension begins", false, []media.Report{report(1, 13.9, 14.4)}},
+		{"one, when ARP may have run out", false, []media.Report{report(1, 21, 21.5)}},
+		{"the same, while another goes on", true, []media.Report{report(1, 21, 21.5), report(2, 21.5, 21.5), report(1, 21, 25)}},
 		{"two together", false, []media.Report{report(2, 15, 15.4), report(1, 15, 15.5)}},
 		{"two, while a third goes on", true, []media.Report{report(2, 15, 15.4), report(1, 15, 15.5), report(3, 18, 18), report(1, 15, 20)}},
 		{"two, of which one is back later", false, []media.Report{report(2, 15, 15.4), report(1, 15, 15.5), report(2, 18, 18), report(1, 15, 20)}},
-		{"two others, later", true, []media.Report{report(1, 12, 12.5), report(2, 15, 15.4), report(3, 15, 15.5), report(1, 12, 20)}},
+		{"two others, later", true, []media.Report{report(1, 14.3, 14.8), report(2, 15, 15.4), report(3, 15, 15.5), report(1, 14.3, 20)}},
 	} {
-		hearing, since := NewHearing(&Outages{suspendedAt: at(10)}), time.Time{}
+		env := &part.Env{View: &cluster.View{Servers: map[ident.Incarnation]cluster.Server{0: {Mode: config.ModeARP}}}}
+		witness, since := NewWitness(&Outages{Env: env, suspendedAt: at(14)}, func(netip.AddrPort) {}), time.Time{}
 		for _, r := range c.reports {
-			since = hearing.Since(&r)
+			since = witness.Since(&r)
 		}
 		if since.IsZero() != c.vouches {
 			t.Errorf("%s: it has listened since %v", c.name, since)

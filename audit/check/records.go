@@ -176,12 +176,12 @@ func (c *checker) doubt(call history.Call, leg history.Leg, b bill, end history.
 	}
 }
 
-// onOneAddress reports whether all of a call's audio came from one address, so that each end's vouches for the other's.
+// onOneAddress reports whether a call's last audio all came from one address, so that each end's vouches for the other's.
 func (c *checker) onOneAddress(call history.Call) bool {
 	addresses := map[string]bool{}
 	for _, leg := range c.legsOf[call.ID] {
-		for _, run := range c.heard[leg.ID] {
-			address, _, _ := strings.Cut(run.Source, ":")
+		if runs := c.heard[leg.ID]; len(runs) > 0 {
+			address, _, _ := strings.Cut(runs[len(runs)-1].Source, ":")
 			addresses[address] = true
 		}
 	}

@@ -128,6 +128,7 @@ func (s *step) anchored(e Anchored) {
 	case e.Err == nil && s.findLeg(func(l *leg.Leg) bool { return l.Audio.Uses(e.Anchor) }) != nil:
 		l.Audio.AskAgain() // An address's new holder cannot know what the last one gave out just before.
 	default:
+		l.Life.OpenAnchor(s.Now)
 		l.Audio.Allocated(s.On(l), e.Anchor, e.Err)
 	}
 }

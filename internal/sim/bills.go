@@ -85,13 +85,19 @@ func (j *judge) checkBills(record records.Record) {
 	callLeft, left := j.endings(ends, record, j.leaving)
 	callKnown, known := j.endings(ends, record, j.knownLeaving)
 	unseen := slices.ContainsFunc(ends, func(e *end) bool { return !j.leavingWitnessed(e, record) })
-	j.checkBill(fmt.Sprintf("call %s of %v", record.ID, ends[caller]), record.BillableMS, record.DoubtMS, truth{
+	check := func(what any, billedMS, doubtMS int64, t truth) {
+		if record.Cause == "internal_error" { // A call that takes no more steps cannot ask its witnesses.
+			t.witnessed, t.knowable.from = false, 0
+		}
+		j.checkBill(what, billedMS, doubtMS, t)
+	}
+	check(fmt.Sprintf("call %s of %v", record.ID, ends[caller]), record.BillableMS, record.DoubtMS, truth{
 		length:    between(j.answered(ends[caller]), callLeft),
 		knowable:  between(j.answering(ends[caller]), callKnown),
 		witnessed: j.answerWitnessed(ends[caller]) && !unseen,
 	})
 	for i, e := range ends {
-		j.checkBill(e, legs[i].BillableMS, legs[i].DoubtMS, truth{
+		check(e, legs[i].BillableMS, legs[i].DoubtMS, truth{
 			length:    between(j.answered(e), left[i]),
 			knowable:  between(j.answering(e), known[i]),
 			witnessed: j.answerWitnessed(e) && j.leavingWitnessed(e, record),

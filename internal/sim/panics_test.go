@@ -23,6 +23,7 @@ func (s *stage) plant(trigger func(method string, event any) bool) {
 	planted.At = func(method string, subjects ...any) {
 		if id := subjects[0].(ident.CallID); (victim == "" || victim == id) && trigger(method, subjects[len(subjects)-1]) {
 			victim = id
+			s.world.judge.alarms = append(s.world.judge.alarms, s.world.now)
 			panic("planted")
 		}
 	}
@@ -82,6 +83,38 @@ func TestPlantedPanicInEveryAdoptionEndsTheCall(t *testing.T) {
 		s.world.faults.strike(Fault{Kind: kind}, s.owner().node)
 		s.expectEnded(caller, callee)
 	})
+}
+
+// An endless loop, say, which no recovery stops.
+func TestPlantedDeathOfEveryHeirEndsOnlyThatCall(t *testing.T) {
+	for seed := range uint64(20) {
+		tellIn(t, Plan{Seed: seed}, func(s *stage) {
+			defer unplant()
+			caller, callee := s.call(s.alice, bob, s.bob)
+			killer, deaths := s.owned().ID, 0
+			other, othersCallee := s.call(s.alice, outside, s.carrier)
+			kill := func() {
+				for _, stored := range s.world.store.liveCalls() {
+					if stored.ID == killer {
+						deaths++
+						s.world.faults.strike(Fault{Kind: Crash, For: time.Second}, s.world.incarnations[stored.Owner].node)
+					}
+				}
+			}
+			s.world.foreseen = "each server that adopts"
+			planted.At = func(method string, subjects ...any) {
+				if subjects[0] == killer && at[call.Adopted](method, subjects[len(subjects)-1]) {
+					kill()
+				}
+			}
+			kill()
+			if !s.await(time.Minute, func() bool { return caller.Over() && callee.Over() }) || deaths != 5 || s.record().Cause != "internal_error" {
+				s.broken("%d servers died, and the record is %+v", deaths, s.record())
+			}
+			s.talk(other, othersCallee)
+			s.hangUp(other, othersCallee)
+		})
+	}
 }
 
 func TestPlantedPanicInAFirstStepRefusesTheCallWithARecord(t *testing.T) {

@@ -13,6 +13,11 @@ import (
 // answerWitnessed reports whether the cluster can know when the end's call began.
 func (j *judge) answerWitnessed(e *end) bool {
 	at := sinceStart(e.Answered)
+	// The cluster cannot know how long a fault held an INVITE up, and so whether an answer was lost in that.
+	invited := sinceStart(e.Invited)
+	if !e.Caller && slices.ContainsFunc(j.world.faults.blows, func(b *blow) bool { return len(b.nodes) > 0 && b.miss(invited) == 0 }) {
+		return false
+	}
 	shown := max(at, cmp.Or(e.confirmedAt, e.left()))
 	return !j.disturbedIn(e, span{at, shown + j.timeToSave(e, shown)})
 }

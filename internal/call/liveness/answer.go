@@ -124,7 +124,7 @@ func (e *Evidence) heard(h hearing) {
 	if e.Answer.EarlyMedia && first.Before(e.Answer.Given) {
 		first = txn.Latest(e.Answer.Given, e.Back())
 	} else if !h.last.Before(first) && first.Sub(h.since) > Precision {
-		replaced := slices.ContainsFunc(e.audio.lapses, func(l lapse) bool { return l.kind != brief && l.To.After(e.Answer.Given) })
+		replaced := e.Rerouted || e.audio.openedAt.After(e.Answer.Given)
 		e.Answer.witnessed = e.Answer.witnessed || h.witnessed(e.Answer.Given) && !replaced
 	}
 	if !h.last.Before(first) && h.last.After(e.Answer.Given) {

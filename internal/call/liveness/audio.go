@@ -12,6 +12,7 @@ import (
 type audio struct {
 	latest    hearing
 	unheardAt time.Time // The date of the last report of a holder that had had nothing.
+	openedAt  time.Time // When the end was last given an anchor.
 	lastAt    time.Time // Of the last packet that this owner was told of.
 	brokeAt   time.Time // Of the last packet before the latest stop, even if the audio is back.
 	pausedAt  time.Time // The same for the stop before that.

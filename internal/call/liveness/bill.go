@@ -42,10 +42,11 @@ func (b Bill) Length() time.Duration { return max(0, b.End.At.Sub(b.Start.At)) }
 // Doubt returns how far the true length may be from that, either way. It is zero if the bill is within Precision.
 func (b Bill) Doubt() time.Duration {
 	least, most := max(0, b.End.Earliest.Sub(b.Start.Latest)), b.End.Latest.Sub(b.Start.Earliest)
-	if doubt := max(b.Length()-least, most-b.Length()); doubt > Precision {
-		return doubt + datingError
+	less, more := b.Length()-least, most-b.Length()
+	if max(less, more) <= Precision {
+		return 0
 	}
-	return 0
+	return max(min(less+datingError, b.Length()), more+datingError)
 }
 
 // Bill returns the bill of an answered end that has left. One that never showed that it had the answer is billed nothing.

@@ -83,6 +83,9 @@ func (w *Watch) InterruptReports(o Outage) { w.audio.addLapse(lapse{o, brief}) }
 // MoveAnchor is InterruptReports for a move of the anchor's address.
 func (w *Watch) MoveAnchor(o Outage) { w.audio.addLapse(lapse{o, moved}) }
 
+// OpenAnchor notes that the end is being given an anchor, which has heard nothing from before.
+func (w *Watch) OpenAnchor(now time.Time) { raise(&w.audio.openedAt, now) }
+
 // LoseOwner is InterruptReports for the loss of the call's owner.
 func (w *Watch) LoseOwner(o Outage) {
 	if q := w.inquiry; q != nil {

@@ -63,7 +63,7 @@ func (b bridge) Failed(l *leg.Leg, failure routing.Failure, failOver bool) {
 	b.s.Hunt.failed(b.s, l, failure, failOver)
 }
 
-func (b bridge) Spares(l *leg.Leg) bool { return b.s.Hunt.passOver(l) }
+func (b bridge) Spares(l *leg.Leg) bool { return b.s.Hunt.passOver(l) || b.s.Hunt.bearsWith(b.s, l) }
 
 func (b bridge) TooLarge(l *leg.Leg) {
 	b.s.Hunt.retrySmaller(l)

@@ -40,6 +40,8 @@ type dialler struct {
 
 	// rang says that a callee has sent 180, which a later 183 does not take back (RFC 3960 §3.2).
 	rang bool
+	// hasRefusal says that a callee has refused, which the caller is to learn if nobody else answers.
+	hasRefusal bool
 }
 
 func (s *step) startHunt(waiting *leg.Leg, target routing.Target, hops int, diversions []string) {
@@ -174,7 +176,7 @@ func (d *dialler) releaseInvites(s *step) {
 			b.Forget(l.Trunk, l.Path.Flow)
 		}
 		switch {
-		case early || b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow):
+		case early || d.isPoorHost(s, l):
 			l.Out.Limit(s.On(l), hostPatience)
 		case b.Target.Emergency || !d.holdsUpOthers(s, l):
 		case l.IsPhone():
@@ -185,7 +187,23 @@ func (d *dialler) releaseInvites(s *step) {
 	}
 }
 
-// holdsUpOthers reports whether a leg that gives no response would keep the caller from another target, or from another's
+// isPoorHost reports whether another host is still to be tried, or the leg's own seems to be down.
+func (d *dialler) isPoorHost(s *step, l *leg.Leg) bool {
+	b := d.branchOf(l)
+	return b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow)
+}
+
+// bearsWith gives a silent leg another moment, and reports true, if the caller would gain nothing were it given up now.
+func (d *dialler) bearsWith(s *step, l *leg.Leg) bool {
+	rings := func(other *leg.Leg) bool { return other.Calling() && other.Out != nil && other.Out.Proceeding }
+	if d.branchOf(l).Target.Emergency || d.isPoorHost(s, l) || d.HasSequel(s.Directory, l.Place.Branch) || d.hasRefusal && s.findLeg(rings) == nil {
+		return false
+	}
+	l.Out.GiveUp = s.Now.Add(askAgain)
+	return true
+}
+
+// holdsUpOthers reports whether a leg that gives no response could keep the caller from another target, or from another's
 // refusal. One that is the caller's only hope gets all of its transaction's time.
 func (d *dialler) holdsUpOthers(s *step, l *leg.Leg) bool {
 	return d.HasSequel(s.Directory, l.Place.Branch) || s.findLeg(func(other *leg.Leg) bool { return other != l && other.Calling() }) != nil
@@ -223,7 +241,7 @@ func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 
 func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	b := d.branchOf(l)
-	l.Place.Refusal = res.StatusCode
+	l.Place.Refusal, d.hasRefusal = res.StatusCode, true
 	if contacts := sip.Contacts(&res.MessageData); res.IsRedirection() && (l.IsPhone() || l.Party.Feature) && !b.Grouped && len(contacts) > 0 {
 		// Only the user counts, so that a phone's forward is routed and barred like its own calls.
 		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")

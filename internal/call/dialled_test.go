@@ -175,3 +175,20 @@ func TestDigitsThatMayBeAPickupOrAnEmergencyCallFollowWhatRings(t *testing.T) {
 		})
 	}
 }
+
+func TestSilentLegsAreKeptUntilTheyHoldSomethingUp(t *testing.T) {
+	for _, other := range []directory.Destination{"trunk:first/+13035550102", "101"} {
+		scripted(t, func(w *world) {
+			w.provision(withGroup(directory.Group{Members: []directory.Destination{"trunk:first/+13035550101", other}}))
+			mobiles := w.carrier("first")
+			mobiles.Off, w.phone("101").OnCall = true, func(c *calltest.Call) { c.Ring() }
+			a := w.phone("100").Dial("200")
+			w.wait(5 * time.Second)
+			mobiles.Off, mobiles.OnCall = false, func(c *calltest.Call) { c.Ring() }
+			w.wait(4 * time.Second)
+			mobiles.Calls[0].Answer()
+			w.wait(time.Second)
+			expect(w, "the caller", a.State, calltest.Up)
+		})
+	}
+}

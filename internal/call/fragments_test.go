@@ -125,3 +125,16 @@ func TestPhoneOnUDPThatCalledByTCPGetsItsBye(t *testing.T) {
 		expect(w, "the caller", a.State, calltest.Down)
 	})
 }
+
+func TestALocationThatFitsOnePacketIsKeptForASlowHost(t *testing.T) {
+	for size := 400; size < 1100; size += 25 {
+		scripted(t, func(w *world) {
+			host := w.carrier("first")
+			host.largest = 1472
+			dialLocated(w.phone("101"), size)
+			w.wait(6 * time.Second) // It gives no response meanwhile.
+			expect(w, "the host's calls", len(host.Calls), 1)
+			host.Calls[0].Answer()
+		})
+	}
+}

@@ -50,10 +50,14 @@ func (v *oversize) copied(s Side, o *Outgoing) {
 	if o.Location != nil && !v.largeAnswered {
 		host := "sip:" + s.Path.Flow.Remote.String()
 		probe := &dialog.Dialog{CallID: sizeProbeName + s.CallID, Local: s.Local, LocalTag: s.LocalTag, Remote: "<" + host + ">", Target: host}
-		padding := txn.Content{Fields: txn.Fields("").With("Content-Type", "text/plain"), Body: bytes.Repeat([]byte("x"), len(data))}
-		for i, content := range []txn.Content{{}, padding} {
-			s.wire().send(probe, dialog.Request{Method: sipgo.OPTIONS, Seq: 2*v.copies + uint32(i), OwnBranch: true, Content: content})
+		small := dialog.Request{Method: sipgo.OPTIONS, Seq: 2 * v.copies, OwnBranch: true}
+		large := small
+		large.Seq, large.Fields = small.Seq+1, txn.Fields("").With("Content-Type", "text/plain")
+		for range 2 { // It is just as long as the INVITE. The second round allows for the digits of Content-Length.
+			large.Body = bytes.Repeat([]byte("x"), max(0, len(large.Body)+len(data)-len(s.wire().write(probe, large).Data)))
 		}
+		s.wire().send(probe, small)
+		s.wire().send(probe, large)
 	}
 }
 

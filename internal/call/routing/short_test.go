@@ -36,3 +36,24 @@ func TestShortNumbersGoOutAsDialledOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestARouteForACountryNeedsItsPlus(t *testing.T) {
+	for country, prefix := range map[string]string{"": "1", "44": "44"} {
+		file := directory.File{
+			Tenants: []directory.Tenant{{Name: "t", Domain: "t.test", CountryCode: country}},
+			Trunks:  []directory.Trunk{{Name: "main", Host: "main.test"}},
+		}
+		stored, err := directory.Build(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, tenant := range []string{"", "t"} {
+			file.Routes = []directory.Route{{Prefix: prefix, Tenant: tenant, Trunks: []string{"main"}}}
+			_, together := directory.Build(file)
+			_, _, later := stored.(*directory.Snapshot).With(directory.Change{File: directory.File{Routes: file.Routes}})
+			if together == nil || later == nil {
+				t.Errorf("%+v: with its tenant %v, and later %v", file.Routes, together, later)
+			}
+		}
+	}
+}

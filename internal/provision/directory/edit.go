@@ -57,6 +57,9 @@ func (e *edit) file(file File, prune bool) {
 	for i, route := range file.Routes {
 		at := place{"file.routes", i}
 		e.match(at, "prefix", route.Prefix, routePrefix)
+		if e.lacksPlus(route) {
+			e.fail(at, "prefix", "prefix %q is a tenant's country code, and needs its plus: +%[1]s", route.Prefix)
+		}
 		if route.Tenant != "" {
 			e.needs(at, "tenant", Ref{Kind: KindTenant, Name: route.Tenant})
 		}
@@ -69,6 +72,29 @@ func (e *edit) file(file File, prune bool) {
 		e.needsTrunks(at, KindEmergency, emergency.Trunks)
 		e.put(at, Ref{Kind: KindEmergency, Name: emergency.Number}, codec.Encode(emergency))
 	}
+}
+
+// lacksPlus reports whether a route's prefix is the bare country code of a tenant that it serves.
+func (e *edit) lacksPlus(route Route) bool {
+	if numberPrefix.fits(route.Prefix) {
+		return false
+	}
+	isHome := func(t Tenant) bool {
+		return cmp.Or(route.Tenant, t.Name) == t.Name && cmp.Or(t.CountryCode, "1") == route.Prefix
+	}
+	for ref := range e.base.Refs(KindTenant, route.Tenant, "") {
+		if _, changed := e.tenants[ref.Name]; !changed {
+			if stored, _ := e.base.Tenant(ref.Name); isHome(stored) {
+				return true
+			}
+		}
+	}
+	for _, tenant := range e.tenants {
+		if isHome(tenant) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t Tenant) settings() Tenant {

@@ -25,4 +25,6 @@ We wrongly thought that TCP would need a port which the trunk does not name. RFC
 
 A host that drops fragments, takes no TCP and ignores OPTIONS gets the shorter INVITE when the first has timed out.
 
+The large OPTIONS at first had a body as long as the INVITE. With its own headers it needed fragments where an INVITE of 1,400 bytes did not, so a slow host lost the document after all (`test/repro/emergency-invite-that-fits-loses-location`). The two now have the same length.
+
 **Test.** `TestALargeInviteGoesByTCPWhereFragmentsAreDropped`, `TestEmergencyCallGetsThroughWhereFragmentsDoNot`, `TestALargeLocationIsKeptThroughACutAndForASlowHost` and `test/repro/emergency-invite-lost-as-fragments`.

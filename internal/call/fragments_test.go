@@ -126,15 +126,17 @@ func TestPhoneOnUDPThatCalledByTCPGetsItsBye(t *testing.T) {
 	})
 }
 
-func TestALocationThatFitsOnePacketIsKeptForASlowHost(t *testing.T) {
-	for size := 400; size < 1100; size += 25 {
-		scripted(t, func(w *world) {
-			host := w.carrier("first")
-			host.largest = 1472
-			dialLocated(w.phone("101"), size)
-			w.wait(6 * time.Second) // It gives no response meanwhile.
-			expect(w, "the host's calls", len(host.Calls), 1)
-			host.Calls[0].Answer()
-		})
-	}
+// A longer one could be lost as fragments where the INVITE is not.
+func TestTheLargeProbeIsJustAsLongAsTheInvite(t *testing.T) {
+	scripted(t, func(w *world) {
+		host := w.carrier("first")
+		host.Off = true
+		dialLocated(w.phone("101"), 500)
+		w.wait(400 * time.Millisecond)
+		host.Off = false
+		w.wait(time.Second)
+		probes := host.Requests(sipgo.OPTIONS)
+		expect(w, "its length", max(len(probes[0].String()), len(probes[1].String())), len(host.Calls[0].Invite.String()))
+		host.Calls[0].Answer()
+	})
 }

@@ -45,6 +45,8 @@ func FromTrunk(trunk directory.Trunk, written string) string {
 	if whole && !p.misreads(national) {
 		asNational = fitOf(national)
 	}
+	// Where nearly any digits are a national number, as in Germany, that alone shows nothing.
+	meantNational := trunk.NumberFormat == "national" || p.looksNational(digits)
 	switch asGlobal := fitOf(global); {
 	case asGlobal > asNational && strings.HasPrefix(digits, p.country):
 		return global
@@ -52,9 +54,11 @@ func FromTrunk(trunk directory.Trunk, written string) string {
 		return national
 	case asGlobal >= max(asNational, possible) && (trunk.NumberFormat == "e164" || strings.HasPrefix(digits, p.country)):
 		return global
+	case asGlobal != impossible && trunk.NumberFormat == "e164" && !meantNational:
+		return global
 	case asGlobal == assigned && asNational == impossible && len(digits) > maxLocalDigits:
 		return global
-	case asNational == assigned && asGlobal != assigned && (trunk.CountryCode != "" || strings.HasPrefix(digits, p.international)):
+	case asNational == assigned && asGlobal != assigned && meantNational && (trunk.CountryCode != "" || strings.HasPrefix(digits, p.international)):
 		return national
 	}
 	return written

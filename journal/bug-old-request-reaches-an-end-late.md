@@ -24,7 +24,7 @@ Two more were thought through and not built:
 **Fix.** A claim now waits for as long as the holder says that a message is undelivered, and the holder resets a connection that has kept a claim waiting for 4 s. So the message either arrives under its own epoch or never.
 
 No design keeps the connection, keeps P3 and has an owner within a bound, since [the bytes cannot be withdrawn](bug-old-request-follows-the-claim.md). A bound is needed: where only the end's TCP is stalled, an end with SRTP has indexes for about 5 s without an owner, and would then fall silent against P1.
-Within 4 s the heir's TCP tries three times, where 1 s allowed one, so a single lost segment had been enough for the bug. The 4 s count only while the gate is open and the address has been drawn here, so a slow move resets nothing.
+Within 4 s the heir's TCP tries three times, where 1 s allowed one, so a single lost segment had been enough for the bug. The 4 s count only while the gate is open and the address has been drawn here, so a slow move resets nothing. At first they also ran while a message waited for a backup, and with slow disks a phone of a healthy server then reconnected.
 
 **Cost.** A phone that has a request outstanding at its call's takeover, and stays out of reach for 4 s more, loses its connection then and not after 30 s. Until then the other end's hold or BYE waits, as do inherited lamps. A holder that gives no answer at all is waited for for 4 s, and a message waits for its call's owner for 32 s in place of 5.
 

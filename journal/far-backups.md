@@ -36,3 +36,8 @@ A new holder's first backup is a far one, so no mark is confirmed that its site'
 
 When a server dies, each holder that had it as a backup keeps its phones waiting until the store names it no more. That was a read and then a write, and on slow disks a read waits for a sync too. Phones that get no answer to a keep-alive for 10 s reconnect.
 The read showed that the holder hears the store, so that one which is cut off does not spoil its heir's marks. Only a roster without a working backup can do that, so only that one still reads first. An heir reads the address together with the roster, which saves a round trip after a site's loss.
+
+With syncs of 2 s at two of three members, that read still kept an adoption waiting for 14.1 s. But the last holder can have written nothing since its fence, so any member that has reached that revision may answer. Adoption then took 62 to 148 ms in three runs.
+
+Writes remain. Phones of healthy servers waited about 4 to 8 s for theirs, and an heir sent nothing new for 16 s, probably since its roster queues behind the fence and the address and must then be written again.
+Letting a backup's fence stand for its removal would save the holders' write. It was not built: an heir could then no longer trust a backup that was fenced before its holder, as all are when a holder dies in an outage.

@@ -71,9 +71,7 @@ func (m *Machine) Check(now clock.Boot, signs Signs) (next time.Duration) {
 	}
 	left := SilenceLimit - signs.Silence
 	if next = max(left, WatchEvery); w.probing || before(m.oldest(), m.out.released) {
-		// The gate drops all that the socket sends until a mark of what it has read is confirmed.
-		behind := m.marks.made && m.marks.covered.Receive != m.tcp.Next.Receive
-		if w.owedSince == 0 || w.oldest != m.oldest() || signs.Barred || behind {
+		if w.owedSince == 0 || w.oldest != m.oldest() || signs.Barred || m.behind() {
 			w.owedSince, w.oldest = now, m.oldest()
 		}
 		left, next = m.limit(signs.Listens)-now.Sub(w.owedSince), WatchEvery
@@ -84,6 +82,14 @@ func (m *Machine) Check(now clock.Boot, signs Signs) (next time.Duration) {
 		return 0
 	}
 	return next
+}
+
+// behind reports whether the gate drops all that the socket sends, until a mark of what it has read is confirmed.
+func (m *Machine) behind() bool { return m.marks.made && m.marks.covered.Receive != m.tcp.Next.Receive }
+
+// AwaitsBackup reports whether only the wait for a mark keeps the peer from having all that is staged.
+func (m *Machine) AwaitsBackup() bool {
+	return m.behind() || m.oldest() == m.out.released && m.out.released != m.tcp.Next.Send
 }
 
 func (m *Machine) limit(listens bool) time.Duration {

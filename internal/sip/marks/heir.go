@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/store"
 )
 
 const (
@@ -31,13 +32,15 @@ type offer struct {
 	err   error
 }
 
-// lookUp finds the replicas that the last holder left. That holder can send nothing any more.
+// lookUp finds the replicas that the last holder left. That holder can send nothing any more, and has written
+// nothing since the revision that took the address from it.
 func (t *Tenure) lookUp(ctx context.Context) {
 	defer close(t.lookedUp)
 	t.recording.Lock()
 	defer t.recording.Unlock()
 	// Holders in between have sent nothing new, or the entry would be theirs.
-	if left := t.readAddress(ctx); left.Epoch < t.address.Epoch {
+	taken := max(t.service.view().Rev, t.address.Rev, t.address.FenceRev)
+	if left, _ := t.submit(ctx, store.Txn{AtLeast: taken}); left.Epoch < t.address.Epoch {
 		t.inherited = left
 	}
 }

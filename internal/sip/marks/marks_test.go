@@ -49,14 +49,15 @@ func (s *keyValues) Submit(txn store.Txn, done func(store.Result)) {
 func (s *keyValues) apply(txn store.Txn) store.Result {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slices.ContainsFunc(txn.If, func(c store.Cond) bool { return s.entries[c.Key].Rev != c.Rev }) {
-		return store.Result{}
+	holds := !slices.ContainsFunc(txn.If, func(c store.Cond) bool { return s.entries[c.Key].Rev != c.Rev })
+	if !holds {
+		txn.Then = nil
 	}
 	s.rev++
 	for _, op := range txn.Then {
 		s.entries[op.Key] = store.Entry{Key: op.Key, Value: op.Value, Rev: s.rev}
 	}
-	result := store.Result{OK: true, Pages: make([]store.Page, len(txn.Reads))}
+	result := store.Result{OK: holds, Pages: make([]store.Page, len(txn.Reads))}
 	for i, query := range txn.Reads {
 		if entry, found := s.entries[query.Key]; found {
 			result.Pages[i].Entries = []store.Entry{entry}

@@ -44,21 +44,22 @@ func (r roster) with(keepers []keeper) roster {
 // at names a keeper's replica. The holder's own has no Backup.
 func (r roster) at(k keeper) replicaID { return r.with([]keeper{k}).replicaID }
 
-// readAddress notes the revision on which writes of the roster depend, and returns the roster that the store has.
-// It is called with recording held.
-func (t *Tenure) readAddress(ctx context.Context) roster {
+// submit has a transaction read the address and its roster too. It notes the revision on which writes of the roster
+// depend, and is called with recording held.
+func (t *Tenure) submit(ctx context.Context, txn store.Txn) (named roster, applied bool) {
 	held := t.address
-	result := submit(ctx, t.service.cfg.Store, store.Txn{Reads: []store.Query{{Key: held.Key()}, {Key: storeKey(held.IP)}}})
+	txn.Reads = []store.Query{{Key: held.Key()}, {Key: storeKey(held.IP)}}
+	result := submit(ctx, t.service.cfg.Store, txn)
 	if t.heldAt = 0; result.Err != nil {
-		return roster{}
+		return named, false
 	}
 	// An heir that a fence names holds the address before the store shows that, or even the last holder.
 	stored, rev := decode[cluster.Address](result.Pages[0])
 	if held.From != 0 && stored.Epoch < held.Epoch || stored.Holder == held.Holder && stored.Epoch == held.Epoch {
 		t.heldAt = rev
 	}
-	named, _ := decode[roster](result.Pages[1])
-	return named
+	named, _ = decode[roster](result.Pages[1])
+	return named, result.OK
 }
 
 // doubtStore has the next write show first that the server hears the store. One that hears nothing is about to be
@@ -82,26 +83,23 @@ func (t *Tenure) record(ctx context.Context, next roster) bool {
 	} else if t.superseded {
 		return true
 	}
-	for {
-		if t.heldAt == 0 {
-			if t.readAddress(ctx); t.heldAt == 0 {
-				return false
-			}
-		}
+	if t.heldAt == 0 {
+		t.submit(ctx, store.Txn{})
+	}
+	for t.heldAt != 0 {
 		if seen := t.service.view().Addresses[held.IP]; seen.Holder == held.Holder && seen.Epoch == held.Epoch && seen.From == 0 {
 			t.heldAt = max(t.heldAt, seen.Rev)
 		}
 		for !cfg.Leased() && clock.Pause(ctx, leasePoll) {
 			continue
 		}
-		result := submit(ctx, cfg.Store, store.Txn{
+		if _, applied := t.submit(ctx, store.Txn{
 			If: []store.Cond{{Key: held.Key(), Rev: t.heldAt}}, Then: []store.Op{{Key: storeKey(held.IP), Value: codec.Encode(next)}},
-		})
-		if result.OK || result.Err != nil {
-			return result.Err == nil
+		}); applied {
+			return true
 		}
-		t.heldAt = 0
 	}
+	return false
 }
 
 // decode returns the zero value for a key that is missing or cannot be read.

@@ -17,7 +17,8 @@ const claimLimit = 4 * time.Second
 
 // Undelivered calls done with those of a lost owner's calls that have messages, queued or inherited, which a peer at the
 // address has not acknowledged. Such a message can be withdrawn only with its connection, so that is reset once it has
-// been asked about for claimLimit. Undelivered waits for the last holder's marks. It never calls done for an address that
+// been asked about for claimLimit, in which the delay was the peer's.
+// Undelivered waits for the last holder's marks. It never calls done for an address that
 // is not held, or is leaving.
 func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(calls map[ident.CallID]bool)) {
 	s := t.site(ip)
@@ -37,7 +38,7 @@ func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(call
 				if !slices.Contains(of, call) {
 					continue
 				}
-				if calls[call] = true; s.reaches() && s.claims.waited(call, time.Now()) >= claimLimit {
+				if calls[call] = true; s.reaches() && !ask(c, (*connection.Machine).AwaitsBackup) && s.claims.waited(call, time.Now()) >= claimLimit {
 					t.cfg.Log.Info("resetting a connection that holds a lost owner's message", "remote", c.flow.Remote, "call", call)
 					c.end(connection.Abandoned)
 				}

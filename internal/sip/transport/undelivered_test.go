@@ -52,3 +52,17 @@ func TestAMessageThatCountsAsDeliveredCanNoLongerArrive(t *testing.T) {
 		p.wantReset()
 	})
 }
+
+func TestAClaimResetsNoConnectionThatOnlyWaitsForItsBackup(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		p.setFate(unconfirmedMark)
+		r.Send(p.notice("news"))
+		for began := time.Now(); time.Since(began) < claimLimit+time.Second; time.Sleep(lull) {
+			if !await(t, r.askUndelivered())["call"] {
+				t.Fatal("it counts as delivered")
+			}
+		}
+		r.backup.locked(func() { close(r.backup.confirm[p.port]) })
+		p.want("news")
+	})
+}

@@ -120,3 +120,25 @@ func TestAClientRemembersMembersThatItsConfigurationLacks(t *testing.T) {
 		t.Fatal("the write failed")
 	}
 }
+
+func TestAReadThatNamesARevisionNeedsNoMajorityAndIsNeverOlder(t *testing.T) {
+	c, client := newCluster(t)
+	leader := c.Leader(t, client)
+	written := storetest.Do(t, client, storetest.Put("a", "value"))
+	session, answers := client.Session(t.Context(), 1), make(chan store.Result, 1)
+	read := func(atLeast store.Revision) {
+		session.Submit(store.Txn{Reads: []store.Query{{Key: "a"}}, AtLeast: atLeast}, func(result store.Result) { answers <- result })
+	}
+	wanted := written.Rev + 20
+	for read(wanted); written.Rev < wanted; {
+		written = storetest.Do(t, client, storetest.Put("a", "value"))
+	}
+	if result := <-answers; result.Rev < wanted {
+		t.Errorf("got %+v for revision %d", result, wanted)
+	}
+	c.Stop(leader%3+1, (leader+1)%3+1)
+	read(1)
+	if result := <-answers; result.Err != nil {
+		t.Error(result.Err)
+	}
+}

@@ -2,6 +2,8 @@ package etcd
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -10,6 +12,8 @@ import (
 
 	"stayline/internal/store"
 )
+
+var errBehind = errors.New("the member has yet to reach the revision")
 
 // read answers transactions that write nothing, as of a revision or, for 0, linearizably. It checks their
 // conditions itself, because etcd sends any nested transaction through the Raft log.
@@ -25,7 +29,7 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 		// Without a range, etcd would give its own revision, however stale.
 		request.Success = append(request.Success, get(store.Query{Key: receiptPrefix}, 0))
 	}
-	answer, err := c.send(ctx, c.reading(txns, c.orderFor(txns)), request)
+	answer, err := c.sendRead(ctx, txns, request)
 	if err != nil {
 		return failed(txns, err)
 	}
@@ -42,6 +46,24 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 		rest = rest[len(txn.If)+len(txn.Reads):]
 	}
 	return results
+}
+
+// sendRead spares the member its question to the leader, if every transaction names a revision that will do.
+func (c *Client) sendRead(ctx context.Context, txns []store.Txn, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	r := c.reading(txns, c.orderFor(txns))
+	if slices.ContainsFunc(txns, func(txn store.Txn) bool { return txn.AtLeast == 0 }) {
+		return c.send(ctx, r, request)
+	}
+	for _, op := range request.Success {
+		op.GetRequestRange().Serializable = true
+	}
+	return hedge(ctx, c, r, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
+		answer, err := pb.NewKVClient(conn).Txn(ctx, request)
+		if err == nil && slices.ContainsFunc(txns, func(txn store.Txn) bool { return int64(txn.AtLeast) > answer.Header.Revision }) {
+			err = errBehind
+		}
+		return answer, err
+	})
 }
 
 func (c *Client) send(ctx context.Context, r route, request *pb.TxnRequest) (*pb.TxnResponse, error) {

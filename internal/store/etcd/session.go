@@ -11,12 +11,12 @@ import (
 // session has one batch in flight for each of its queues. Reads need no order, so a takeover's do not
 // wait for the others.
 type session struct {
-	writes, reads, urgentReads *queue
+	writes, reads, urgentReads, nearReads *queue
 }
 
 // Session implements store.Client.
 func (c *Client) Session(ctx context.Context, writer ident.Incarnation) store.Session {
-	s := &session{writes: newQueue(), reads: newQueue(), urgentReads: newQueue()}
+	s := &session{writes: newQueue(), reads: newQueue(), urgentReads: newQueue(), nearReads: newQueue()}
 	g := guard{counter: store.WriterKey(writer), receipt: newReceiptKey(), number: 1}
 	go s.writes.serve(ctx, c.servers.Load, func(txns []store.Txn) []store.Result {
 		results := c.write(ctx, g, txns)
@@ -29,6 +29,7 @@ func (c *Client) Session(ctx context.Context, writer ident.Incarnation) store.Se
 	alone := func() int32 { return 1 } // Reads do not pass through the log.
 	go s.reads.serve(ctx, alone, read)
 	go s.urgentReads.serve(ctx, alone, read)
+	go s.nearReads.serve(ctx, alone, read)
 	return s
 }
 
@@ -40,6 +41,8 @@ func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 	switch {
 	case len(txn.Then) > 0:
 		q = s.writes
+	case txn.AtLeast != 0:
+		q = s.nearReads
 	case txn.Urgent:
 		q = s.urgentReads
 	}

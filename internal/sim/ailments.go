@@ -42,7 +42,8 @@ const (
 var errDraw = errors.New("the address cannot be drawn")
 
 func (n *node) draws(ip netip.Addr) bool {
-	return n.drawing == drawsWell && (n.mode != config.ModeFixed || slices.ContainsFunc(n.own, func(own cluster.Address) bool { return own.IP == ip }))
+	return n.drawing == drawsWell && cluster.Server{Segments: n.segments()}.OnSegment(ip) &&
+		(n.mode != config.ModeFixed || slices.ContainsFunc(n.own, func(own cluster.Address) bool { return own.IP == ip }))
 }
 
 func (n *node) noteLimping(view *cluster.View) {

@@ -132,7 +132,7 @@ func (n *node) join() {
 	main.later(w.delay(lateCommit), func() {
 		w.store.when(n, main, func() {
 			self, txn := w.store.view.Join(cluster.Server{
-				Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease, Mode: n.mode, Place: n.place, Standing: n.firstStanding(),
+				Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease, Mode: n.mode, Place: n.place, Segments: n.segments(), Standing: n.firstStanding(),
 			})
 			w.store.apply(txn)
 			view := w.store.view

@@ -34,6 +34,8 @@ type Plan struct {
 	// The nodes are dealt out to Sites, if there are any, which are SiteRTT apart.
 	Sites   int
 	SiteRTT time.Duration
+	// Routed gives each site a segment of its own, which its addresses cannot leave.
+	Routed bool
 	// Rough adds loss, duplicates, long delays, late commits and clocks that run at different rates.
 	Rough bool
 	// Connected puts half the phones on TCP.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -38,4 +39,16 @@ func (n *node) way(to *node) time.Duration {
 // site returns the node and the others in its site.
 func (n *node) site() []*node {
 	return slices.DeleteFunc(slices.Clone(n.world.nodes), func(other *node) bool { return other.place.Site != n.place.Site })
+}
+
+func (n *node) segments() (segments []netip.Prefix) {
+	if !n.world.plan.Routed {
+		return nil
+	}
+	for _, neighbour := range n.site() {
+		for _, own := range neighbour.own {
+			segments = append(segments, netip.PrefixFrom(own.IP, own.IP.BitLen()))
+		}
+	}
+	return segments
 }

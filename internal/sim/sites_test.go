@@ -70,3 +70,21 @@ func TestALostSitesAddressesMoveOnceAndReturn(t *testing.T) {
 		s.recovers()
 	})
 }
+
+func TestTheEndsLeaveAddressesThatCannotLeaveTheirSite(t *testing.T) {
+	plan := Plan{Sites: 2, SiteRTT: 70 * time.Millisecond, Routed: true}
+	type loss struct {
+		kind FaultKind
+		end  int
+	}
+	tellEach(t, plan, []loss{{Crash, 0}, {Crash, 1}, {Drain, 0}, {Drain, 1}}, func(s *stage, l loss) {
+		a, b := s.call(s.alice, bob, s.bob)
+		s.pause(2 * steadyAfter)
+		for _, n := range s.nodeOf([]*end{a, b}[l.end]).site()[:2] {
+			s.world.faults.strike(Fault{Kind: l.kind, For: 10 * time.Second}, n)
+		}
+		s.talkFor(9*time.Second, map[FaultKind]time.Duration{Crash: 2 * time.Second, Drain: 200 * time.Millisecond}[l.kind], a, b)
+		s.recovers()
+		s.hangUp(b, a)
+	})
+}

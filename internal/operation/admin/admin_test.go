@@ -20,6 +20,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/ledgertest"
@@ -290,6 +291,25 @@ func TestDrainWaitsUntilNothingIsHeld(t *testing.T) {
 	h.expect(h.client.At(first.admin()), "!", []exchange{
 		{"GET /readyz", "", 503, "draining"}, {"POST /v1/nodes/s9/drain", "", 404, "s9"},
 		{"POST /v1/nodes/s2/drain", "", 200, `"addresses":2`}, {"POST /v1/nodes/s3/drain", "", 409, "last server"},
+	})
+}
+
+func TestTheServersOfASiteAreMarkedAsDrainingByOneWrite(t *testing.T) {
+	h := newHarness(t)
+	writes := cluster.StartAt(level.One)
+	for i, place := range []cluster.Place{{Site: "east", Rack: "r1"}, {Site: "east", Rack: "r2"}, {Site: "west", Rack: "r1"}} {
+		server := h.nodes[i].Server
+		server.Place = place
+		writes = append(writes, cluster.Update(server).Then...)
+	}
+	h.write(writes...)
+	h.expect(h.client.At(h.nodes[0].admin()), "!", []exchange{
+		{"POST /v1/drain", "", 400, "name a site"}, {"POST /v1/drain?site=north", "", 404, "no running server"}, {"POST /v1/drain?rack=r1", "", 400, "several sites"},
+		{"POST /v1/drain?site=east", "", 200, `["s1","s2"]`}, {"POST /v1/drain?site=west&rack=r1", "", 409, "last server"},
+	})
+	h.eventually("both drain", func() bool {
+		servers := h.view.Load().SortedServers()
+		return servers[0].Draining && servers[1].Draining && servers[0].Rev == servers[1].Rev && !servers[2].Draining
 	})
 }
 

@@ -18,4 +18,6 @@ It would also stop such a call's audio whenever one save is slow.
 Two cheaper ways were thought through, and close nothing. An heir that holds back its first 40 ms, and keeps only what is newest, helps only if the end still talks, which is when the replay already ends. A bound on timestamps that
 rises with the holder's clock needs no saves, but fails for ends whose timestamps jump and for clocks that step, and a wrong bound would silence an honest end.
 
+[One outgoing stream](one-stream.md) was expected to end this too, and does not: we can reserve the indexes that we send, but the end chooses its own.
+
 **Test.** `TestNothingOfATalkingEndCanBeReplayedAtAnHeir`, under the build tag `open`.

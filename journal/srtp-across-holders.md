@@ -109,3 +109,5 @@ With one key and few SSRCs, a holder must go on with an earlier one's SSRC. That
 Indexes that are granted and not used add to the jump that the end sees, and a jump past 32,767 loses its rollover. So a lane gets indexes only when it has RTP to send.
 
 An end shows that it forgets by going back in its own RTP or SRTCP indexes, or by changing its key. linphone does so within 3 s of its first hold. From then on it gets new SSRCs without limit.
+
+The two lanes later became [one stream for each holder](one-stream.md).

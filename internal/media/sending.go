@@ -2,26 +2,27 @@ package media
 
 import (
 	"cmp"
+	"net/netip"
 
 	"stayline/internal/base/ident"
 )
 
-// An end with SRTP must never get one index twice under one SSRC, and some ends take only eight SSRCs in a call. A new
-// holder cannot know how far the last one went. So the first few holders use SSRCs of their own, which needs no save.
-// Later ones share two lanes, and use only the indexes that the call's owner has granted them, and saved first.
-// A call's owner may be lost together with its sender, so each sender leaves the last of its indexes to its heir.
+// An end with SRTP must never get one index twice under one SSRC, and a new holder cannot know how far the last one went.
+// So each holder sends it one stream, under another SSRC than the last. The first few make their own. Since some ends
+// take only eight in a call, later ones take turns on two lanes, with indexes that the call has saved as theirs alone.
 
 const (
-	// Lanes is the number of SSRCs that a sender has at one time. With two, each change of stream is one of SSRC.
+	// Lanes is the number of SSRCs that senders share: one is the present sender's, and the other its heir's.
 	Lanes = 2
 	// ownSSRCs is how many an end gets before its senders share lanes, and mostSSRCs how many before a late lane is no
 	// longer replaced. One of the eight is left for a count that a crash has cut short.
 	ownSSRCs, mostSSRCs = 4, 7
-	// GrantAhead is how few indexes a sender has left when it is granted more: 41 s of speech. It then has twice as many,
-	// and so the end sees a jump of 4,096 at most, where 32,767 would still tell it the rollover (RFC 3711 §3.3.1).
-	GrantAhead = 2048
-	// SpareIndexes is how many a sender leaves: 5 s of speech, which is more than a call waits to be claimed.
-	SpareIndexes = 256
+	// GrantAhead is how few indexes a sender has left when it is granted more: 82 s of speech. It then has twice as many.
+	// An end takes a jump of over 3,000 for a restart rather than for loss (RFC 3550 §A.1), and can tell the rollover
+	// after one of up to 32,767 (RFC 3711 §3.3.1).
+	GrantAhead = 4096
+	// reserveSize is how many an heir starts with: 10 s of speech, which is more than a call waits to be claimed.
+	reserveSize = 512
 	// LateIndex is where a stream is too near its first rollover, or past it, for an end that starts to count afresh.
 	LateIndex = 3 << 14
 )
@@ -41,11 +42,11 @@ type Sending struct {
 	// Turns counts the changes of the lanes' Turn.
 	Turns uint32       `cbor:"7,keyasint,omitempty"`
 	Lanes [Lanes]Grant `cbor:"8,keyasint,omitzero"`
-	// Playing is the SSRC of the lane that last carried RTP; 0 if that is not known.
+	// Playing is the SSRC that last carried RTP; 0 if that is not known.
 	Playing uint32 `cbor:"9,keyasint,omitempty"`
 }
 
-// Grant gives the indexes from From up to To to one sender. No other has had any from From on.
+// Grant gives the indexes above From and below To to one sender. No other has had any of them, or ever will.
 type Grant struct {
 	// Turn rises whenever the lane passes to another sender, or is given up. It also numbers that sender's SRTCP.
 	Turn   uint32 `cbor:"1,keyasint,omitempty"`
@@ -53,12 +54,16 @@ type Grant struct {
 	SSRC   uint32 `cbor:"3,keyasint,omitempty"`
 	From   uint64 `cbor:"4,keyasint,omitempty"`
 	To     uint64 `cbor:"5,keyasint,omitempty"`
-	// Tenure is that of the sender's Sent. If it is set, the sender uses no index from SpareFrom on.
-	Tenure ident.Epoch `cbor:"6,keyasint,omitempty"`
+	// Heir is set in a reserve, which is for the first sender at that seat. Its Sender is its SSRC, which names no sender.
+	// Stored calls may still have a field 6.
+	Heir Seat `cbor:"140,keyasint,omitzero" level:"1"`
 }
 
-// SpareFrom returns the first of the indexes that the sender leaves to its heir.
-func (g Grant) SpareFrom() uint64 { return g.To - min(g.To-g.From, SpareIndexes) }
+// Seat is an anchor under one epoch of its address, and so at one holder.
+type Seat struct {
+	Anchor netip.AddrPort `cbor:"1,keyasint"`
+	Tenure ident.Epoch    `cbor:"2,keyasint"`
+}
 
 // Sent is what an anchor reports of its SRTP sender. The zero Sent says nothing.
 type Sent struct {
@@ -68,10 +73,10 @@ type Sent struct {
 	Own     int         `cbor:"3,keyasint,omitempty"`
 	Forgets bool        `cbor:"4,keyasint,omitempty"`
 	Wants   [Lanes]Want `cbor:"5,keyasint,omitzero"`
-	// Tenure is the epoch of the anchor's address. It is 0 from a release whose senders leave no spare indexes.
-	Tenure ident.Epoch `cbor:"6,keyasint,omitempty"`
-	// Playing is the SSRC of its last RTP packet, if that is a lane's.
+	// Playing is the SSRC of its last RTP packet.
 	Playing uint32 `cbor:"7,keyasint,omitempty"`
+	// Heir is the seat that follows its own. It is unset once its address has left.
+	Heir Seat `cbor:"140,keyasint,omitzero" level:"1"`
 }
 
 // Want asks for a lane. Indexes for RTP are given only to a sender that has RTP to send, since all that are given
@@ -95,7 +100,7 @@ func (s *Sending) Thrifty(sender uint32, own int) bool {
 // Take answers a report, and reports whether it has granted anything. The Sending must then be saved before an anchor
 // sees it. The epoch is the leg's.
 func (s *Sending) Take(sent Sent, epoch ident.Epoch) (granted bool) {
-	if sent.Sender == 0 {
+	if sent.Sender == 0 || s.outdates(sent.Heir) {
 		return false
 	}
 	if sent.Key != s.Key {
@@ -109,25 +114,26 @@ func (s *Sending) Take(sent Sent, epoch ident.Epoch) (granted bool) {
 	before := s.Lanes
 	for i, want := range sent.Wants {
 		if want.Lane {
-			s.grant(&s.Lanes[i], want, sent.Tenure, epoch)
+			s.grant(&s.Lanes[i], want, epoch)
 		}
 	}
-	// One that still has an SSRC of its own asks for nothing, and would have nothing to leave.
-	if sent.Tenure != 0 && s.Own > 0 && s.Thrifty(s.Sender, s.Own) && s.Lanes[0].Sender != s.Sender && s.Lanes[1].Sender != s.Sender {
-		s.grant(&s.Lanes[1], Want{RTP: true}, sent.Tenure, epoch)
+	if idle := &s.Lanes[s.Idle()]; sent.Playing != 0 && sent.Heir != (Seat{}) && sent.Heir != idle.Heir && s.Thrifty(s.Sender, s.Own) {
+		s.pass(idle, epoch)
+		idle.Sender, idle.Heir, idle.To = idle.SSRC, sent.Heir, idle.From+reserveSize
 	}
 	return s.Lanes != before
 }
 
-func (s *Sending) grant(lane *Grant, want Want, tenure, epoch ident.Epoch) {
+// outdates reports whether a later holder of the same anchor has reported already.
+func (s *Sending) outdates(heir Seat) bool {
+	known := s.Lanes[s.Idle()].Heir
+	return known.Anchor == heir.Anchor && known.Tenure > heir.Tenure
+}
+
+func (s *Sending) grant(lane *Grant, want Want, epoch ident.Epoch) {
 	if lane.Sender != s.Sender {
-		if s.Turns++; lane.Sender == 0 {
-			lane.SSRC = LaneSSRC(s.Key, epoch, s.Turns)
-			s.Others++
-		}
-		lane.Turn, lane.Sender, lane.From, lane.Tenure = s.Turns, s.Sender, lane.To, 0
+		s.pass(lane, epoch)
 	}
-	lane.Tenure = cmp.Or(lane.Tenure, tenure)
 	next := lane.From
 	if want.Turn == lane.Turn {
 		next = min(want.Next, lane.To)
@@ -137,28 +143,21 @@ func (s *Sending) grant(lane *Grant, want Want, tenure, epoch ident.Epoch) {
 	}
 }
 
-// Heard returns the lane to which the end was most likely listening.
-func (s *Sending) Heard() int {
-	for i, lane := range s.Lanes {
-		if lane.Sender != 0 && lane.SSRC == s.Playing {
-			return i
-		}
+// pass gives a lane to the present sender, as yet without indexes.
+func (s *Sending) pass(lane *Grant, epoch ident.Epoch) {
+	if s.Turns++; lane.Sender == 0 {
+		lane.SSRC = LaneSSRC(s.Key, epoch, s.Turns)
+		s.Others++
 	}
-	if s.Lanes[1].Turn > s.Lanes[0].Turn {
+	*lane = Grant{Turn: s.Turns, Sender: s.Sender, SSRC: lane.SSRC, From: lane.To, To: lane.To}
+}
+
+// Idle returns a lane to which the end is not listening. Only a change of SSRC tells it of a new holder's timestamps.
+func (s *Sending) Idle() int {
+	if s.Playing != 0 && s.Lanes[0].SSRC == s.Playing {
 		return 1
 	}
 	return 0
-}
-
-// Spares returns the grants whose spare indexes go to the holder of that tenure, given the last save of a lost owner.
-// They are those of that owner's own sender. Any other may live on, and be granted its spare indexes by the next owner.
-func (s *Sending) Spares(lost ident.Incarnation, tenure ident.Epoch) (spares [Lanes]Grant) {
-	for i, lane := range s.Lanes {
-		if lane.Tenure != 0 && lane.Tenure+1 == tenure && lane.SpareFrom() < lane.To && lane.Sender == OwnSSRC(s.Key, lost, lane.Sender^s.Key) {
-			spares[i] = lane
-		}
-	}
-	return spares
 }
 
 // Renegotiated notes an offer and answer that changed the session.

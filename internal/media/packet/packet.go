@@ -70,6 +70,9 @@ func (p RTP) Split() (header, payload []byte, ok bool) {
 // SetSequence sets the field.
 func (p RTP) SetSequence(n uint16) { binary.BigEndian.PutUint16(p[2:], n) }
 
+// SetTimestamp sets the field.
+func (p RTP) SetTimestamp(n uint32) { binary.BigEndian.PutUint32(p[4:], n) }
+
 // SetSSRC sets the field.
 func (p RTP) SetSSRC(ssrc uint32) { binary.BigEndian.PutUint32(p[8:], ssrc) }
 

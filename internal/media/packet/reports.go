@@ -58,6 +58,9 @@ func (p RTCP) Blocks() iter.Seq[Block] {
 // IsSenderReport reports whether its first part is one.
 func (p RTCP) IsSenderReport() bool { return len(p) >= senderHeaderSize && p[1] == senderReport }
 
+// SetTimestamp sets a sender report's RTP timestamp.
+func (p RTCP) SetTimestamp(n uint32) { binary.BigEndian.PutUint32(p[16:], n) }
+
 // Rename replaces one SSRC by another wherever a part names it as its sender or in a report block.
 func (p RTCP) Rename(old, next uint32) {
 	for part := range p.parts() {

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/media/music"
 	"stayline/internal/media/packet"
 	"stayline/internal/media/secure"
+	"stayline/internal/media/stream"
 )
 
 type state uint8
@@ -93,7 +94,7 @@ type keying struct {
 	out secure.Sender
 }
 
-func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, names *secure.Names) error {
+func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, names *stream.Names) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.setKeys(spec, names); err != nil {
@@ -143,7 +144,7 @@ func (a *anchor) gathers(w *worker) bool {
 }
 
 // setKeys changes nothing if it fails.
-func (a *anchor) setKeys(spec *media.Spec, names *secure.Names) error {
+func (a *anchor) setKeys(spec *media.Spec, names *stream.Names) error {
 	keys := spec.SRTP
 	if keys.Suite == "" {
 		a.srtp = nil
@@ -177,9 +178,6 @@ func (a *anchor) heedRestart() {
 func (a *anchor) heedSender() {
 	if a.srtp.out.HasNews() {
 		a.hasNews, a.urgent = true, true
-	}
-	if a.srtp.out.Switched() {
-		a.hasNews = true
 	}
 }
 

@@ -123,7 +123,7 @@ func (r *Relay) Install(spec media.Spec) error {
 	if err := a.install(&spec, r.now(), r.changes.Load()+1, r.names); err != nil {
 		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
 	}
-	r.passSpares(a)
+	r.passReserve(a)
 	if opens {
 		openAnchors.Inc()
 		r.busy.set(a.at, true)
@@ -136,18 +136,17 @@ func (r *Relay) Install(spec media.Spec) error {
 	return nil
 }
 
-// passSpares lets a reopened anchor send SRTP before its call is claimed. An order may be repeated after the anchor has
-// been made anew, so each port gets spare indexes once in a tenure.
-func (r *Relay) passSpares(a *anchor) {
-	if !a.spec.Unclaimed || a.spec.Mute || a.srtp == nil {
+// passReserve lets a reopened anchor send SRTP without waiting for its call's owner. An order may be repeated after the
+// anchor has been made anew, so each port gets a reserve once in a tenure.
+func (r *Relay) passReserve(a *anchor) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.srtp == nil {
 		return
 	}
-	tenure := r.routes.Load().ownEpoch(a.at.Addr())
-	if spares := a.spec.Sending.Spares(a.spec.Owner, tenure); spares != ([media.Lanes]media.Grant{}) && r.spared[a.at] != tenure {
-		r.spared[a.at] = tenure
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.srtp.out.Inherit(spares)
+	seat := media.Seat{Anchor: a.at, Tenure: r.routes.Load().ownEpoch(a.at.Addr())}
+	if r.inherited[a.at] < seat.Tenure && a.srtp.out.Inherit(seat) {
+		r.inherited[a.at] = seat.Tenure
 	}
 }
 

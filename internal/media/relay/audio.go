@@ -5,6 +5,7 @@ import (
 
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"
+	"stayline/internal/media/stream"
 )
 
 // What an anchor does to packets. All of it runs under the anchor's lock.
@@ -68,13 +69,14 @@ func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packe
 			forged.Inc()
 			return nil
 		}
-		a.srtp.out.Restore(p)
 	}
 	if !a.latch.AdmitRTCP(from, p) {
 		strangers.Inc()
 		return nil
 	}
-	a.noteReception(p, w.now)
+	if a.noteReception(p, w.now); a.srtp != nil {
+		a.srtp.out.Restore(p)
+	}
 	return p
 }
 
@@ -112,10 +114,10 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 		a.roundTrips.Sent(data, w.now)
 	}
 	if a.srtp != nil {
-		if kind == packet.IsRTP {
-			data = a.srtp.out.RTP(w.sealed[:], data, peer, w.now)
+		if origin := (stream.Origin{Peer: peer, ClockRate: a.orders.clockRate}); kind == packet.IsRTP {
+			data = a.srtp.out.RTP(w.sealed[:], data, origin, w.now)
 		} else {
-			data = a.srtp.out.RTCP(w.sealed[:], data, peer, w.now)
+			data = a.srtp.out.RTCP(w.sealed[:], data, origin, w.now)
 		}
 		a.heedSender()
 	}

@@ -357,12 +357,12 @@ func TestEncryptedPhoneKeepsItsSSRCWhenItsPeerChangesAnchors(t *testing.T) {
 	if offered, moved := heard(old, next), heard(next, old); offered != first || moved != first {
 		t.Errorf("the phone heard %x, %x and %x", first, offered, moved)
 	}
-	if heard(moveCarrier(), netip.AddrPort{}) == first {
-		t.Error("another peer with the same SSRC is taken for the last")
+	if heard(moveCarrier(), netip.AddrPort{}) != first {
+		t.Error("a transfer changed the SSRC")
 	}
 }
 
-func TestAnHeirSendsSpareIndexesOnceWhileTheCallIsUnclaimed(t *testing.T) {
+func TestAnHeirSendsItsReserveOnceWhileTheCallIsUnclaimed(t *testing.T) {
 	s := newSite(t)
 	x, y := s.server(), s.server()
 	remoteKey, _ := newKey()
@@ -380,7 +380,7 @@ func TestAnHeirSendsSpareIndexesOnceWhileTheCallIsUnclaimed(t *testing.T) {
 		return must(unseal.DecryptRTP(nil, heard, nil))
 	}
 	hear()
-	sent := x.reported(t, phone.spec.Anchor, func(r media.Report) bool { return r.Sent.Own > 0 }).Sent
+	sent := x.reported(t, phone.spec.Anchor, func(r media.Report) bool { return r.Sent.Playing != 0 }).Sent
 	saved := media.Sending{Key: sent.Key, Others: 3}
 	saved.Take(sent, 1)
 
@@ -388,12 +388,12 @@ func TestAnHeirSendsSpareIndexesOnceWhileTheCallIsUnclaimed(t *testing.T) {
 	s.change(move(x.ip, y, false))
 	phone.spec.Sending, phone.spec.Owner, phone.spec.Unclaimed = saved, x.config.Incarnation, true
 	phone.reopenAt(y)
-	lane := saved.Lanes[1]
+	lane := saved.Lanes[0]
 	p := hear()
 	for p.SSRC() == media.OwnSSRC(saved.Key, x.config.Incarnation, p.SSRC()^saved.Key) { // Left from the first holder.
 		p = hear()
 	}
-	if p.SSRC() != lane.SSRC || uint64(p.Sequence()) <= lane.SpareFrom() {
+	if p.SSRC() != lane.SSRC || uint64(p.Sequence()) <= lane.From {
 		t.Fatalf("the phone heard %#x number %d, and the grant is %+v", p.SSRC(), p.Sequence(), lane)
 	}
 

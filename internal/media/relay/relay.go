@@ -23,7 +23,7 @@ import (
 	"stayline/internal/media/engine"
 	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
-	"stayline/internal/media/secure"
+	"stayline/internal/media/stream"
 )
 
 // Config is what one incarnation's relay needs.
@@ -57,7 +57,7 @@ type Relay struct {
 	link       *link.Link
 	crew       *crew
 	musician   *worker
-	names      *secure.Names
+	names      *stream.Names
 	prober     prober
 	hunger     starvation
 	stop       context.CancelFunc
@@ -71,14 +71,14 @@ type Relay struct {
 	// reserved wakes the goroutine that opens the ports of reserved anchors.
 	reserved chan struct{}
 
-	mu      sync.Mutex
-	closed  bool
-	view    *cluster.View
-	tenures map[netip.Addr]tenure
-	lapsed  map[ident.Incarnation]bool     // See Await.
-	spared  map[netip.AddrPort]ident.Epoch // See passSpares.
-	anchors engine.Table[anchor]
-	busy    busyPorts
+	mu        sync.Mutex
+	closed    bool
+	view      *cluster.View
+	tenures   map[netip.Addr]tenure
+	lapsed    map[ident.Incarnation]bool     // See Await.
+	inherited map[netip.AddrPort]ident.Epoch // See passReserve.
+	anchors   engine.Table[anchor]
+	busy      busyPorts
 	// speakers holds the streams that each port last had, long after its anchors are gone.
 	speakers engine.Table[latch.Speakers]
 	unopened []*anchor // Reserved on a held address, with the port still to be opened.
@@ -105,10 +105,10 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 		return nil, fmt.Errorf("audio ports %d to %d include the SIP port", c.Media.FirstPort, c.Media.LastPort)
 	}
 	r := &Relay{
-		config: c, timer: timer, stopped: make(chan struct{}), names: &secure.Names{Holder: c.Incarnation},
+		config: c, timer: timer, stopped: make(chan struct{}), names: &stream.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
-		spared: map[netip.AddrPort]ident.Epoch{},
+		inherited: map[netip.AddrPort]ident.Epoch{},
 	}
 	r.prober.peers = map[ident.Incarnation]*probed{}
 	r.publishRoutes()

@@ -33,11 +33,12 @@ func (r *Relay) report(a *anchor) {
 	if !due || r.config.OnReport == nil {
 		return
 	}
-	if report.Sent.Sender != 0 {
-		report.Sent.Tenure = r.routes.Load().ownEpoch(a.at.Addr())
+	p := r.routes.Load().place(a.at.Addr())
+	if report.Sent.Sender != 0 && p != nil && p.held && p.confirmed {
+		report.Sent.Heir = media.Seat{Anchor: a.at, Tenure: p.epoch + 1}
 	}
 	// The packets of an address that has left go to its heir, so their absence here says nothing of the end.
-	if p := r.routes.Load().place(a.at.Addr()); p == nil || p.released == 0 || report.Flowing() {
+	if p == nil || p.released == 0 || report.Flowing() {
 		r.config.OnReport(report)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
+	"stayline/internal/media/stream"
 )
 
 // leg is an end's SRTP as its holders, its call's owner and the end itself deal with it.
@@ -37,13 +37,17 @@ func newLeg(t *testing.T) *leg {
 func (l *leg) move() {
 	l.holder++
 	l.sender = new(Sender)
-	l.sender.SetKey(usual, &Names{Holder: l.holder})
+	l.sender.SetKey(usual, &stream.Names{Holder: l.holder})
 	l.sender.Follow(l.sending)
+}
+
+func seatOf(holder ident.Incarnation) media.Seat {
+	return media.Seat{Anchor: netip.MustParseAddrPort("192.0.2.1:10000"), Tenure: ident.Epoch(holder)}
 }
 
 func (l *leg) report() {
 	sent := l.sender.Sent()
-	sent.Tenure = ident.Epoch(l.holder)
+	sent.Heir = seatOf(l.holder + 1)
 	l.sending.Take(sent, 1)
 	l.sender.Follow(l.sending)
 }
@@ -132,7 +136,7 @@ func TestAnEndThatForgetsItsCountersHearsOn(t *testing.T) {
 
 func TestWhatAnEndMissedOnHoldIsNotCounted(t *testing.T) {
 	l := newLeg(t)
-	l.hears(7, media.LateIndex-2*firstIndexes)
+	l.hears(7, media.LateIndex-100)
 	l.sequence += 30_000
 	l.renegotiate()
 	l.end = phone(usual)
@@ -153,106 +157,52 @@ func TestASenderWithoutAGrantMakesDo(t *testing.T) {
 	}
 }
 
-func TestAnHeirSendsBeforeItsCallIsClaimed(t *testing.T) {
-	l := newLeg(t)
-	for range 20 {
-		l.hears(7, 10)
-		l.move()
-		l.sender.Inherit(l.sending.Spares(l.holder-1, ident.Epoch(l.holder)))
-		var last packet.RTP
-		for n := range 100 {
-			if n == 60 { // The claim.
-				l.report()
-			}
-			l.sequence++
-			l.now += 20 * time.Millisecond
-			sealed := l.sender.RTP(nil, audio(7, l.sequence), origin, l.now)
-			if sealed == nil && n <= 7 && last == nil {
-				continue
-			}
-			plain, err := l.end.DecryptRTP(nil, sealed, nil)
-			if err != nil {
-				t.Fatalf("holder %d, packet %d: %v", l.holder, n, err)
-			}
-			p := packet.RTP(plain)
-			if last != nil && (p.SSRC() != last.SSRC() || p.Sequence() != last.Sequence()+1) {
-				t.Fatalf("holder %d, packet %d does not follow the last", l.holder, n)
-			}
-			last, l.ssrcs[p.SSRC()] = p, true
-		}
-	}
-	if l.hears(7, 2*media.GrantAhead); len(l.ssrcs) > 6 {
-		t.Errorf("the end got %d SSRCs", len(l.ssrcs))
-	}
-}
-
-// A new holder's music has timestamps of its own, which only a change of SSRC tells the end.
-func TestAnHeirsStreamComesUnderAnotherSSRCThanTheLast(t *testing.T) {
-	for streams := range uint32(4) {
+// A new holder has timestamps of its own, which only a change of SSRC tells the end.
+func TestAnHeirSendsAtOnceUnderAnotherSSRCBeforeItsCallIsClaimed(t *testing.T) {
+	for _, from := range []stream.Origin{origin, {}} { // Speech and music.
 		l := newLeg(t)
-		for range 6 {
+		var last packet.RTP
+		for range 40 {
 			l.move()
-			l.hears(7, 10)
-		}
-		for n := range streams {
-			l.hears(8+n, 10)
-		}
-		l.report()
-		last := l.sender.lanes[l.sender.newest].ssrc
-		l.move()
-		l.sender.Inherit(l.sending.Spares(l.holder-1, ident.Epoch(l.holder)))
-		for n := range 20 { // The claim is slow.
-			l.now += 20 * time.Millisecond
-			if p := packet.RTP(l.sender.RTP(nil, audio(1, n), netip.AddrPort{}, l.now)); p != nil && p.SSRC() == last {
-				t.Fatalf("after %d changes of stream, music goes on under the last SSRC", streams)
+			l.sender.Inherit(seatOf(l.holder))
+			for n := range 600 {
+				if n == 250 { // The claim.
+					l.report()
+				}
+				l.sequence++
+				l.now += 20 * time.Millisecond
+				plain, err := l.end.DecryptRTP(nil, l.sender.RTP(nil, audio(7, l.sequence), from, l.now), nil)
+				if err != nil {
+					t.Fatalf("holder %d, packet %d: %v", l.holder, n, err)
+				}
+				p := packet.RTP(plain)
+				if last != nil && (p.SSRC() == last.SSRC()) == (n == 0) || n > 0 && p.Sequence() != last.Sequence()+1 {
+					t.Fatalf("holder %d, packet %d is %x after %x", l.holder, n, p[:12], last[:12])
+				}
+				last, l.ssrcs[p.SSRC()] = p, true
 			}
 		}
-		l.move()
-		if l.hears(1, 10); l.sender.lanes[l.sender.newest].ssrc == last {
-			t.Errorf("after %d changes of stream, the heir goes on under the last SSRC", streams)
+		if l.hears(7, 2*media.GrantAhead); len(l.ssrcs) > 6 {
+			t.Errorf("the end got %d SSRCs", len(l.ssrcs))
 		}
-	}
-}
-
-func TestSpareIndexesGoToOneHeirAlone(t *testing.T) {
-	l := newLeg(t)
-	for range 6 {
-		l.move()
-		l.hears(7, 10)
-	}
-	lane, next := l.sending.Lanes[l.sender.newest], ident.Epoch(l.holder+1)
-	for n := range 3 * media.GrantAhead { // Its owner grants no more.
-		if p := packet.RTP(l.sender.RTP(nil, audio(7, l.sequence+1+n), origin, l.now)); p != nil && uint64(p.Sequence()) >= lane.SpareFrom() {
-			t.Fatalf("the sender used index %d of %+v", p.Sequence(), lane)
-		}
-	}
-	var want, none [media.Lanes]media.Grant
-	if want[l.sender.newest] = lane; l.sending.Spares(l.holder, next) != want {
-		t.Errorf("the heir gets %+v", l.sending.Spares(l.holder, next))
-	}
-	if l.sending.Spares(l.holder, next+1) != none || l.sending.Spares(l.holder+1, next) != none {
-		t.Error("a later holder gets them, or the heir of an owner that was not the sender")
-	}
-	earlier := media.Sent{Key: l.sending.Key, Sender: media.OwnSSRC(l.sending.Key, l.holder+1, 1), Wants: [media.Lanes]media.Want{{Lane: true, RTP: true}, {Lane: true, RTP: true}}}
-	if l.sending.Take(earlier, 1); l.sending.Spares(l.holder+1, next) != none || l.sending.Spares(l.holder+1, 1) != none {
-		t.Error("the sender of an earlier release is taken to leave indexes")
 	}
 }
 
 // Every plaintext is zeros, so each ciphertext is its keystream. Earlier holders go on sending, and reports and orders
 // come late, twice or never.
 func TestNoKeystreamIsUsedTwice(t *testing.T) {
-	peers := []netip.AddrPort{{}, origin, netip.MustParseAddrPort("192.0.2.2:10000")}
+	peers := []stream.Origin{{}, origin, {Peer: netip.MustParseAddrPort("192.0.2.2:10000")}}
 	keys := []Key{usual, keyOf("AES_CM_128_HMAC_SHA1_80", 2), keyOf("AEAD_AES_128_GCM", 1)}
 	rapid.Check(t, func(t *rapid.T) {
 		peer, key, ssrc, sequence, now, epoch := origin, usual, uint32(0), uint16(0), time.Duration(0), ident.Epoch(1)
 		var sending, saved media.Sending
 		var s *Sender
 		var senders []*Sender
-		names, reports, orders := &Names{Holder: 1}, []media.Sent{{}}, []media.Sending{{}}
+		holders := map[*Sender]ident.Incarnation{}
+		names, reports, orders := &stream.Names{Holder: 1}, []media.Sent{{}}, []media.Sending{{}}
 		sentNow := func() media.Sent {
 			sent := s.Sent()
-			sent.Tenure = ident.Epoch(s.names.Holder)
+			sent.Heir = seatOf(holders[s] + 1)
 			return sent
 		}
 		take := func(sent media.Sent) {
@@ -281,7 +231,7 @@ func TestNoKeystreamIsUsedTwice(t *testing.T) {
 		}
 		open := func() {
 			s = new(Sender)
-			senders = append(senders, s)
+			senders, holders[s] = append(senders, s), names.Holder
 			s.SetKey(key, names)
 			s.Follow(sending)
 		}
@@ -304,15 +254,13 @@ func TestNoKeystreamIsUsedTwice(t *testing.T) {
 			},
 			"reopen": func(*rapid.T) { open() },
 			"move": func(*rapid.T) {
-				names = &Names{Holder: names.Holder + 1}
+				names = &stream.Names{Holder: names.Holder + 1}
 				open()
 			},
 			"lost with the owner": func(*rapid.T) {
-				lost := names.Holder
-				senders = slices.DeleteFunc(senders, func(s *Sender) bool { return s.names.Holder == lost })
-				names, sending, epoch = &Names{Holder: lost + 1}, saved, epoch+1
+				names, sending, epoch = &stream.Names{Holder: names.Holder + 1}, saved, epoch+1
 				open()
-				s.Inherit(saved.Spares(lost, ident.Epoch(names.Holder)))
+				s.Inherit(seatOf(names.Holder))
 				was := prompt
 				prompt = false
 				talk(30)

@@ -84,3 +84,9 @@ func (s *session) readyForRTCP() bool {
 	}
 	return s.control != nil
 }
+
+func (s *session) noteSSRC(ssrc uint32) {
+	if _, known := s.control.Index(ssrc); !known {
+		s.streams++
+	}
+}

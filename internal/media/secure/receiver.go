@@ -9,8 +9,14 @@ import (
 	"stayline/internal/media/packet"
 )
 
-// searched is the number of rollovers in a call of a day.
-const searched = 67
+const (
+	rollover = 1 << 16
+	// searched is the number of rollovers in a call of a day.
+	searched = 67
+	// publishEvery is how far a stream goes before its position is stored again. A position tells the
+	// rollover of the next 32,767 packets, so half of those remain for the store to catch up.
+	publishEvery = rollover / 4
+)
 
 // A stream that has been silent for restAfter has its exact position stored, but only once in restEvery.
 const restAfter, restEvery = time.Second, 10 * time.Second
@@ -56,9 +62,9 @@ func (r *Receiver) Inherit(position media.Position) {
 	r.position = position
 	if id := (streamID{position.Key, position.SSRC}); position.Key == r.current.digest {
 		r.current.used = true
-		s := stream{id: id, rtp: spentUpTo(position.Index), stamps: stamps(position.Stamps), published: position.Index}
+		s := history{id: id, rtp: packet.SpentUpTo(position.Index), stamps: stamps(position.Stamps), published: position.Index}
 		if position.RTCP != 0 {
-			s.rtcp = spentUpTo(uint64(position.RTCP))
+			s.rtcp = packet.SpentUpTo(uint64(position.RTCP))
 		}
 		r.streams.keep(s)
 	}
@@ -67,9 +73,9 @@ func (r *Receiver) Inherit(position media.Position) {
 // Position returns what a later holder should Inherit. It changes seldom.
 func (r *Receiver) Position() media.Position { return r.position }
 
-func (r *Receiver) publish(s *stream) {
-	s.published = s.rtp.highest
-	r.position = media.Position{SSRC: s.id.ssrc, Index: s.published, Key: s.id.key, Stamps: media.Stamps(s.stamps), RTCP: uint32(s.rtcp.highest)}
+func (r *Receiver) publish(s *history) {
+	s.published = s.rtp.Highest
+	r.position = media.Position{SSRC: s.id.ssrc, Index: s.published, Key: s.id.key, Stamps: media.Stamps(s.stamps), RTCP: uint32(s.rtcp.Highest)}
 }
 
 // Rest makes the Position exact if the end has fallen silent, since it would then send nothing that ends a replay at an
@@ -77,8 +83,8 @@ func (r *Receiver) publish(s *stream) {
 func (r *Receiver) Rest(now time.Duration) {
 	s, rest := &r.streams.latest, &r.rest
 	switch {
-	case s.rtp.highest != rest.index:
-		rest.index, rest.since = s.rtp.highest, now
+	case s.rtp.Highest != rest.index:
+		rest.index, rest.since = s.rtp.Highest, now
 	case s.published != rest.index && now-rest.since >= restAfter && (rest.publishedAt == 0 || now-rest.publishedAt >= restEvery):
 		r.publish(s)
 		rest.publishedAt = now
@@ -115,10 +121,10 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 	// The tag tells which index is right. The stream's own estimate nearly always is; the others serve a
 	// new holder whose stored position is old or missing, and a new key, at which some ends restart the count.
 	// The last goes through the further rollovers, one for each packet that fails.
-	stored, lowest := nearest(r.position.Index, p.Sequence()), int64(p.Sequence())
-	guesses := [...]int64{nearest(w.highest, p.Sequence()), stored, stored + rollover, lowest, lowest + rollover, lowest + (2+r.failures%searched)*rollover}
+	stored, lowest := packet.Nearest(r.position.Index, p.Sequence()), int64(p.Sequence())
+	guesses := [...]int64{packet.Nearest(w.Highest, p.Sequence()), stored, stored + rollover, lowest, lowest + rollover, lowest + (2+r.failures%searched)*rollover}
 	for i, guess := range guesses {
-		index, spent := uint64(guess), !w.unused(guess)
+		index, spent := uint64(guess), !w.Unused(guess)
 		if guess < 0 || spent && !s.stamps.newer(p.Timestamp()) || s.stamps.replays(index, p.Timestamp()) || slices.Contains(guesses[:i], guess) {
 			continue
 		}
@@ -129,14 +135,14 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 			s.restart(p.Timestamp())
 			r.afresh = true
 		}
-		s.rtp.use(index)
+		s.rtp.Use(index)
 		s.stamps.note(p.Timestamp())
-		if spent || !w.started() || index >= s.published+publishEvery {
+		if spent || !w.Started() || index >= s.published+publishEvery {
 			r.publish(&s)
 		}
 		r.streams.keep(s)
 		k.used = true
-		return plain, index == s.rtp.highest
+		return plain, index == s.rtp.Highest
 	}
 	r.failures++
 	return nil, false
@@ -162,14 +168,12 @@ func (r *Receiver) decryptRTCP(k *keyed, buffer []byte, p packet.RTCP) packet.RT
 	if at < 0 {
 		return nil
 	}
-	index := binary.BigEndian.Uint32(p[at:]) % maxRTCP
-	spent := !s.rtcp.unused(int64(index))
-	if spent && uint64(index) == s.rtcp.highest {
+	index := binary.BigEndian.Uint32(p[at:]) % packet.RTCPIndexes
+	spent := !s.rtcp.Unused(int64(index))
+	if spent && uint64(index) == s.rtcp.Highest {
 		return nil // Most likely a copy.
 	}
-	if _, known := k.control.Index(p.SSRC()); !known {
-		k.streams++
-	}
+	k.noteSSRC(p.SSRC())
 	plain, err := k.control.DecryptRTCP(buffer[:0], p, nil)
 	if err != nil {
 		return nil
@@ -178,7 +182,7 @@ func (r *Receiver) decryptRTCP(k *keyed, buffer []byte, p packet.RTCP) packet.RT
 		r.afresh = true
 		return nil
 	}
-	s.rtcp.use(uint64(index))
+	s.rtcp.Use(uint64(index))
 	r.streams.keep(s)
 	return plain
 }

@@ -1,6 +1,9 @@
 package secure
 
-import "stayline/internal/media"
+import (
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
 
 // Some ends start their SRTP afresh at a hold or a new address: linphone goes on with its key, SSRC and sequence numbers,
 // but in rollover 0. Its packets then have indexes that are spent, and only their timestamps tell them from replays.
@@ -36,6 +39,6 @@ func (s *stamps) note(timestamp uint32) {
 
 // restart has the stream's indexes used anew, by packets from the given timestamp on. An earlier holder may have seen more
 // of them than this one knows.
-func (s *stream) restart(timestamp uint32) {
-	s.stamps.Floor, s.stamps.Spent, s.rtp = timestamp-1, max(s.stamps.Spent, s.rtp.highest+rollover), window{}
+func (s *history) restart(timestamp uint32) {
+	s.stamps.Floor, s.stamps.Spent, s.rtp = timestamp-1, max(s.stamps.Spent, s.rtp.Highest+rollover), packet.Window{}
 }

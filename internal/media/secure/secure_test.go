@@ -12,6 +12,7 @@ import (
 
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
+	"stayline/internal/media/stream"
 )
 
 func must[T any](value T, err error) T {
@@ -28,8 +29,8 @@ func keyOf(suite string, fill byte) Key {
 
 var (
 	usual  = keyOf("AES_CM_128_HMAC_SHA1_80", 1)
-	origin = netip.MustParseAddrPort("192.0.2.1:10002")
-	names  = &Names{Holder: 1}
+	origin = stream.Origin{Peer: netip.MustParseAddrPort("192.0.2.1:10002")}
+	names  = &stream.Names{Holder: 1}
 )
 
 // phone is an end's own SRTP, which counts rollovers and refuses replays by itself.
@@ -201,7 +202,7 @@ func TestAnEndDecryptsEveryPacketThroughTakeoverAndWrap(t *testing.T) {
 	}
 }
 
-func TestAPeerThatKeepsChangingItsStreamIsHeardUnderFewSSRCs(t *testing.T) {
+func TestAPeerThatKeepsChangingItsStreamIsHeardUnderOneSSRC(t *testing.T) {
 	end, s, heard := phone(usual), new(Sender), map[uint32]bool{}
 	s.SetKey(usual, names)
 	for n := range 100_000 {
@@ -214,7 +215,7 @@ func TestAPeerThatKeepsChangingItsStreamIsHeardUnderFewSSRCs(t *testing.T) {
 			t.Fatalf("report %d: %v", n, err)
 		}
 	}
-	if len(heard) != media.Lanes {
+	if len(heard) != 1 {
 		t.Errorf("the end heard %d SSRCs", len(heard))
 	}
 }
@@ -248,7 +249,7 @@ func TestAnEndThatMissesMinutesOfANewStreamCanJoinIt(t *testing.T) {
 		s := new(Sender)
 		s.SetKey(usual, names)
 		var sealed []byte
-		for n := range rollover - firstIndexes {
+		for n := range rollover - 1 {
 			sealed = s.RTP(nil, audio(7, start+n), origin, 0)
 		}
 		if _, err := phone(usual).DecryptRTP(nil, sealed, nil); err != nil {

@@ -1,5 +1,7 @@
 package secure
 
+import "stayline/internal/media/packet"
+
 // maxKnown bounds the streams of one end: a new SSRC or key every second for an hour fits. Further ones are
 // refused, since the packets of a forgotten stream would be new again.
 const maxKnown = 4096
@@ -7,35 +9,35 @@ const maxKnown = 4096
 // streamID is an SSRC under a key, which is named by its digest.
 type streamID struct{ key, ssrc uint32 }
 
-// stream is what has been received of one.
-type stream struct {
+// history is what has been received of one stream.
+type history struct {
 	id        streamID
-	rtp, rtcp window
+	rtp, rtcp packet.Window
 	stamps    stamps
 	published uint64 // The index that was last given as the Position.
 }
 
 // streams remembers every stream of which an authentic packet has come.
 type streams struct {
-	latest  stream // Nearly every packet is of it. Its id is zero at first, which no digest is.
-	earlier map[streamID]stream
+	latest  history // Nearly every packet is of it. Its id is zero at first, which no digest is.
+	earlier map[streamID]history
 }
 
 // get returns a stream as it was last kept, and reports whether there is room to keep it.
-func (s *streams) get(id streamID) (_ stream, room bool) {
+func (s *streams) get(id streamID) (_ history, room bool) {
 	if id == s.latest.id {
 		return s.latest, true
 	}
 	if known, found := s.earlier[id]; found {
 		return known, true
 	}
-	return stream{id: id}, len(s.earlier) < maxKnown
+	return history{id: id}, len(s.earlier) < maxKnown
 }
 
-func (s *streams) keep(next stream) {
+func (s *streams) keep(next history) {
 	if next.id != s.latest.id && s.latest.id != (streamID{}) {
 		if s.earlier == nil {
-			s.earlier = map[streamID]stream{}
+			s.earlier = map[streamID]history{}
 		}
 		delete(s.earlier, next.id)
 		s.earlier[s.latest.id] = s.latest

@@ -40,6 +40,7 @@ With it on every phone, 300 calls and 30 refreshes a call-minute, 816a05c lost a
 
 The seeds found three mistakes in my first version. The old dialog's BYE overtook the new one's 200. A re-INVITE did too, and its 481 ended the call. And one 491 that had merely crossed our 200 to a hold
 made a phone call back, which took it off hold; it now takes two, or four while a 200 is unacknowledged.
+A later seed did the same with two, of which the second was held up until the hold was complete. The ACK of an end's own re-INVITE now starts the count again.
 
 ## A REFER to the dead address
 

@@ -121,6 +121,7 @@ func TestRunsRepeatExactly(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
+		"a 491 from before a hold's ACK made the phone call back, and so resume":     {611000453},
 		"a callee's first 200 was dropped between owners":                            {24000808, 24010296, 30054375},
 		"an heir dated a loss from an outage that the call had saved":                {24028276, 24161533},
 		"a report that waited for a stalled heir dated a loss too late":              {30122420},

@@ -274,6 +274,8 @@ func (in *Incoming) acked(s Side, req *sipgo.Request, at time.Time) {
 	if in.first() {
 		s.Life.Acknowledged(at)
 		s.Route().FindDevice() // Its INVITE may have come before its registration was stored.
+	} else if in.Accepted() {
+		s.Reinvite.Refusals = 0 // Its dialog is not stuck, whatever 491 is still on its way.
 	}
 	if !in.Exchange.Delayed() || !in.Accepted() || s.State != Up {
 		return

@@ -152,6 +152,10 @@ func (c *call) Anchors() []media.Spec {
 	return specs
 }
 
+func (c *call) AwaitsAnswer() bool {
+	return c.findLeg(func(l *leg.Leg) bool { return l.State == leg.Up && l.In != nil && l.In.Exchange.Delayed() }) != nil
+}
+
 func (c *call) Absorbed() []ident.CallID {
 	var ids []ident.CallID
 	for _, l := range c.Legs {

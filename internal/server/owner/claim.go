@@ -125,7 +125,7 @@ func (o *Owner) startAdopted(c *hosted, b takeover.Bid) {
 	o.syncAnchors(c, c.machine.Anchors())
 	o.noteMoves(c)
 	o.Log.Debug("call claimed", "call", c.id, "epoch", c.epoch, "planned", c.planned)
-	if b.Paced {
+	if b.Paced && !c.machine.AwaitsAnswer() {
 		o.pacer.afterAudio(func() { o.wake(c) })
 	} else {
 		o.wake(c)

@@ -61,6 +61,7 @@ func (g *guarded) Claims(message sipgo.Message) bool {
 func (g *guarded) Absorbed() []ident.CallID     { return get(g, g.machine.Absorbed) }
 func (g *guarded) Deadline() time.Time          { return get(g, g.machine.Deadline) }
 func (g *guarded) Anchors() []media.Spec        { return get(g, g.machine.Anchors) }
+func (g *guarded) AwaitsAnswer() bool           { return get(g, g.machine.AwaitsAnswer) }
 func (g *guarded) Uses() []call.Scope           { return get(g, g.machine.Uses) }
 func (g *guarded) Summary() cluster.CallSummary { return get(g, g.machine.Summary) }
 func (g *guarded) Dialogs() []lamps.Dialog      { return get(g, g.machine.Dialogs) }

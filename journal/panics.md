@@ -16,7 +16,8 @@ A recovered panic leaves whatever was being changed half changed. So the questio
 | A call's methods | That call's value | Recover, and throw the value away. |
 | The edge, the registrar, the lamps | Tables whose locks are all released by `defer`, and whose writes the ledger checks | Recover. A stale entry costs less than a crash of every server. |
 | The owner's own code | Whether a call is busy or has a write under way | Exit. A call left busy would never get its record, and an heir mends that. |
-| The relay | Shared among threads, with locks that are not deferred for speed | Exit. Its parsers are fuzzed. |
+| An anchor's work on a packet, its music or its report | That anchor alone, under a deferred lock | Drop the packet or report. Its parsers are fuzzed. |
+| The rest of the relay | Shared among threads | Exit. |
 
 The first thought was a `recover` around `Step`. But the owner calls twelve other methods of a call from eleven places, and `Anchors`, `Summary` and `Encode` run after nearly every step.
 So the owner holds each call behind one type that guards all of them. It embeds nothing, and a new method does not compile until it is guarded.

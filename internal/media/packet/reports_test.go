@@ -32,3 +32,18 @@ func TestBlocksGiveLossAndRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func FuzzReports(f *testing.F) {
+	f.Add(append([]byte{0x81, receiverReport, 0, 7}, make([]byte, 28)...))
+	f.Add(append([]byte{0x82, senderReport, 0, 12}, make([]byte, 48)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p, trips := RTCP(data), RoundTrips{}
+		trips.Sent(p, time.Second)
+		p.Rename(0, 1)
+		for block := range p.Blocks() {
+			if trip, shown := trips.Measure(block, time.Minute); block.SSRC() == 0 || block.Lost() >= 1<<23 || shown && trip > time.Minute {
+				t.Errorf("%x has the block %x", data, block)
+			}
+		}
+	})
+}

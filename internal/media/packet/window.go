@@ -1,8 +1,10 @@
 package packet
 
 const (
-	// RTPIndexes and RTCPIndexes are how many one SSRC has under an SRTP key (RFC 3711 §9.2).
-	RTPIndexes, RTCPIndexes = 1 << 48, 1 << 31
+	// RTPIndexes is how many one SSRC has under an SRTP key (RFC 3711 §9.2).
+	RTPIndexes = 1 << 48
+	// RTCPIndexes is the same for SRTCP.
+	RTCPIndexes = 1 << 31
 	// WindowSize is how many a Window remembers.
 	WindowSize = 64
 )

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 
+	"stayline/internal/base/panics"
 	"stayline/internal/media/link"
 )
 
@@ -31,7 +32,9 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 			}
 			return w.unready(e, place)
 		}
-		switch w.visit(a, e) {
+		result := dropped
+		w.relay.contain(func() { result = w.visit(a, e) })
+		switch result {
 		case accepted:
 			e.FromEpoch, e.ToEpoch, e.Detour = cmp.Or(place.released, place.epoch), 0, link.Unknown
 		case delivered:
@@ -49,6 +52,9 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		}
 	}
 }
+
+// contain is for work on one anchor alone. A packet that makes it panic would else stop each heir in turn.
+func (r *Relay) contain(work func()) { panics.Contain(panics.Message, r.config.Log, work) }
 
 // unready deals with a packet whose anchor is not open here.
 func (w *worker) unready(e *link.Entry, place *place) (settled bool) {

@@ -73,7 +73,8 @@ func (r *Relay) playMusic(ctx context.Context) {
 }
 
 func (w *worker) playTo(a *anchor, frame int64) {
-	if !a.play(frame, w) {
+	ready := false
+	if w.relay.contain(func() { ready = a.play(frame, w) }); !ready {
 		return
 	}
 	if arrival, inward := w.send(); inward {

@@ -29,7 +29,9 @@ func (r *Relay) Ask(at netip.AddrPort) {
 
 func (r *Relay) report(a *anchor) {
 	date := clock.Now() // First, so that a freeze in between cannot date the last packet too late.
-	report, due := a.takeReport(r.now(), date)
+	var report media.Report
+	due := false
+	r.contain(func() { report, due = a.takeReport(r.now(), date) })
 	if !due || r.config.OnReport == nil {
 		return
 	}

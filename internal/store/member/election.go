@@ -125,6 +125,9 @@ func (m *supervisor) candidates(r server, lost raftID) []seat {
 func replaceLeader(ctx context.Context, r server, candidates []seat, rest pace, returned <-chan struct{}) (exhausted bool) {
 	elected := r.elected()
 	r.forgetLeader(ctx)
+	if len(returned) > 0 { // That member is among the candidates already.
+		<-returned
+	}
 	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
 	// Each round's turns are longer, so that even a slow election is at last left to finish.
 	apart := r.campaignPace(rest)

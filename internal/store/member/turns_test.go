@@ -114,7 +114,9 @@ func TestTheFirstElectionSucceedsHoweverFarOrSlowTheMembersAre(t *testing.T) {
 			}
 			for _, d := range all {
 				go d.run(t.Context())
-				go replaceLeader(t.Context(), d, candidates, p, nil)
+				returned := make(chan struct{}, 1)
+				returned <- struct{}{} // As when the others started, long ago.
+				go replaceLeader(t.Context(), d, candidates, p, returned)
 			}
 			over := time.After(p.election())
 			for id, d := range all {

@@ -12,6 +12,9 @@
 
 **What is left.** A pickup by `*82112` that comes after the ringing has stopped calls the service, and a call for help by those digits while 2112 rings picks that call up. Nothing that the cluster receives tells either from the other meaning. `**2112` and `112` have one meaning each.
 
+**A second reading** agrees that the two INVITEs are alike, but finds no proof that nothing could do better. `*82` is a North American code and the tenant's country is known, yet a German tenant's late `*82112` calls 112. The clash also comes from our own choice of `*8`, and a prompt could ask the caller.
+And if the ringing call shares no codec with the phone that dials `*82911`, that phone gets 488, which serves neither meaning.
+
 **Test.** `TestDigitsThatMayBeAPickupOrAnEmergencyCallFollowWhatRings`, and `test/repro/calls-pickup-dials-emergency`.
 
 **Cost.** Such an emergency call waits for one search, 0.4 s at most, and only in a tenant with that extension.

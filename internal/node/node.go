@@ -51,7 +51,7 @@ type node struct {
 	time         *agree.Keeper
 	routers      address.Routers // Nil unless addresses move by BGP.
 	page         *warden.Page    // Nil unless the node is a server.
-	shelf        *marks.Shelf    // Likewise.
+	shelf        *marks.Shelf
 
 	joined bool // It has had an incarnation.
 
@@ -176,15 +176,15 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	if _, err := ledger.AwaitOpen(ctx, n.ledger); err != nil {
 		return err
 	}
+	if n.shelf, err = marks.Listen(ctx, n.cfg.Endpoint, n.store.TLS(), n.log); err != nil {
+		return err
+	}
+	defer n.shelf.Close()
 	if n.cfg.Server {
 		group.Go(func() error {
 			n.reserve.Watch(ctx, n.ledger)
 			return nil
 		})
-		if n.shelf, err = marks.Listen(ctx, n.cfg.Endpoint, n.store.TLS(), n.log); err != nil {
-			return err
-		}
-		defer n.shelf.Close()
 		return n.serve(ctx)
 	}
 	<-ctx.Done()

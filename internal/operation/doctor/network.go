@@ -27,7 +27,7 @@ func (e *exam) ports() bool {
 		e.note(OK, check, "the running node has them")
 		return false
 	}
-	var errs []error
+	errs := []error{tryPort("tcp", e.node.Endpoint.For(ident.Marks))}
 	for service := range ident.PortCount {
 		network := "tcp"
 		if service == ident.Grantor || service == ident.MediaLink {
@@ -38,7 +38,7 @@ func (e *exam) ports() bool {
 	if e.node.Server {
 		// The service addresses are not here yet, but a program that listens on all addresses shows on this one.
 		sip := netip.AddrPortFrom(e.node.Endpoint.Addr(), e.node.SIP.Port)
-		errs = append(errs, tryPort("udp", sip), tryPort("tcp", sip), tryPort("tcp", e.node.Endpoint.For(ident.Marks)))
+		errs = append(errs, tryPort("udp", sip), tryPort("tcp", sip))
 	}
 	switch err := errors.Join(errs...); {
 	case errors.Is(err, syscall.EADDRNOTAVAIL):

@@ -116,14 +116,6 @@ func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err 
 	return offers, err
 }
 
-func (t *Tenure) ask(ctx context.Context, k keeper, greeting hello) offer {
-	o := offer{keeper: k, waits: greeting.Compares}
-	if o.from, o.err = t.service.dial(ctx, k.Endpoint, greeting); o.err == nil {
-		o.first, o.err = o.from.nextBatch()
-	}
-	return o
-}
-
 // accept passes on the whole replica.
 func (o offer) accept(each func(Mark)) (err error) {
 	if o.waits && o.first.Number != 0 {

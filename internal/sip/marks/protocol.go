@@ -28,6 +28,8 @@ type hello struct {
 	// Compares says that the heir will answer the first batch with its Number if it wants the rest. One that has
 	// no other replica to compare saves that round trip.
 	Compares bool
+	// Onward asks a member to pass an heir on to this keeper.
+	Onward netip.AddrPort `level:"1"`
 }
 
 // replicaID names the marks that one holder has sent over one connection.
@@ -71,16 +73,20 @@ func (c channel) nextBatch() (next batch, err error) {
 }
 
 func (s *Service) dial(ctx context.Context, to ident.Endpoint, greeting hello) (channel, error) {
+	return s.shelf.dial(ctx, to, greeting, s.farthest())
+}
+
+func (shelf *Shelf) dial(ctx context.Context, to ident.Endpoint, greeting hello, farthest time.Duration) (channel, error) {
 	dialer := net.Dialer{Timeout: dialTime, Control: preferBBR}
-	conn, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(s.cfg.Self.Endpoint.Addr(), 0), to.For(ident.Marks))
+	conn, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(shelf.own, 0), to.For(ident.Marks))
 	if err != nil {
 		return channel{}, err
 	}
-	config := s.shelf.tls.Clone()
+	config := shelf.tls.Clone()
 	config.ServerName = cmp.Or(config.ServerName, to.Addr().String())
 	secure, began := tls.Client(conn, config), time.Now()
 	c := newChannel(ctx, secure)
-	_ = c.SetDeadline(began.Add(dialTime + allowance(s.farthest())))
+	_ = c.SetDeadline(began.Add(dialTime + allowance(farthest)))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return channel{}, err
 	}

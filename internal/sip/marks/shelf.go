@@ -34,6 +34,7 @@ var (
 // Shelf is a node's memory of marks, and the port at which others reach it. It outlasts the node's incarnations,
 // since a pause or an outage of the store can have a holder fenced together with all its backups.
 type Shelf struct {
+	own     netip.Addr
 	tls     *tls.Config
 	log     *slog.Logger
 	ctx     context.Context
@@ -65,7 +66,7 @@ func Listen(ctx context.Context, at ident.Endpoint, secure *tls.Config, log *slo
 	if err != nil {
 		return nil, err
 	}
-	shelf := &Shelf{tls: secure, log: log, copies: map[netip.Addr][]*replica{}}
+	shelf := &Shelf{own: at.Addr(), tls: secure, log: log, copies: map[netip.Addr][]*replica{}}
 	shelf.ctx, shelf.cancel = context.WithCancel(ctx)
 	shelf.workers.Go(func() {
 		<-shelf.ctx.Done()
@@ -105,6 +106,9 @@ func (shelf *Shelf) serve(c channel) error {
 		return err
 	}
 	_ = c.SetDeadline(time.Time{})
+	if greeting.Onward.IsValid() {
+		return shelf.passOn(c, greeting)
+	}
 	if greeting.Heir {
 		return shelf.bequeath(c, greeting)
 	}

@@ -40,4 +40,7 @@ The read showed that the holder hears the store, so that one which is cut off do
 With syncs of 2 s at two of three members, that read still kept an adoption waiting for 14.1 s. But the last holder can have written nothing since its fence, so any member that has reached that revision may answer. Adoption then took 62 to 148 ms in three runs.
 
 Writes remain. Phones of healthy servers waited about 4 to 8 s for theirs, and an heir sent nothing new for 16 s, probably since its roster queues behind the fence and the address and must then be written again.
-Letting a backup's fence stand for its removal would save the holders' write. It was not built: an heir could then no longer trust a backup that was fenced before its holder, as all are when a holder dies in an outage.
+One or two of 2,000 phones still reconnected, in three of seven runs.
+
+So from level 1 a holder goes on without one backup as soon as that is fenced, which saves it the second write. Distrusting every fenced backup would be simpler, but after an outage all are fenced. Since at most one is excused, and never the only one, an heir is safe with any live backup or with the newer of two fenced ones.
+The price is one case that used to be adopted: the holder and all backups but one have crashed, and that one is fenced.

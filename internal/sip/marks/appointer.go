@@ -214,6 +214,9 @@ func (a *appointer) rest(ctx context.Context, l *link) {
 // no longer this server's: the links stay, so that nothing more is confirmed without them, and name returns when
 // the tenure ends.
 func (a *appointer) name(ctx context.Context, links []*link) {
+	if !a.tenure.mayName(links) {
+		return
+	}
 	held, self := a.tenure.address, a.cfg.Self
 	keepers, others := []keeper{{Incarnation: self.Incarnation, Endpoint: self.Endpoint}}, []ident.Incarnation{}
 	for _, l := range links {
@@ -236,6 +239,6 @@ func (a *appointer) name(ctx context.Context, links []*link) {
 	unprotected.Add(float64(count(len(links) == 0)) - float64(count(len(a.named) == 0)))
 	a.named, a.entered = links, true
 	a.next = slices.DeleteFunc(a.next, func(l *link) bool { return slices.Contains(links, l) })
-	a.tenure.enter()
+	a.tenure.enter(links)
 	a.cfg.Log.Info("connections have a new backup", "address", held.IP, "epoch", held.Epoch, "backup", next.Backup, "all", others)
 }

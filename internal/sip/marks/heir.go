@@ -62,17 +62,18 @@ func (t *Tenure) Inherit(ctx context.Context, each func(Mark)) error {
 
 func (t *Tenure) lives(k keeper) bool { return t.service.view().Live(k.Incarnation) }
 
-// fetch takes the oldest replica that is offered, which has every confirmed mark. A backup that makes no offer may
-// have a still older one, so it is first struck from the roster. The holder's own is never older than another.
+// fetch takes a replica that has every confirmed mark. A backup that offers an older one, or none, is first struck from
+// the roster. The holder's own is never older than another.
 func (t *Tenure) fetch(ctx context.Context, left *roster, each func(Mark)) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	offers, err := t.collect(ctx, *left)
-	if len(offers) == 0 {
+	best, found := safest(t.service.view(), *left, offers)
+	if !found {
 		return cmp.Or(err, errNoReplica)
 	}
 	known := slices.DeleteFunc(slices.Clone(left.Keepers), func(k keeper) bool {
-		return k.Incarnation != left.Holder && !slices.ContainsFunc(offers, func(o offer) bool { return o.keeper == k })
+		return k.Incarnation != left.Holder && !slices.ContainsFunc(offers, func(o offer) bool { return o.keeper == k && o.first.Number >= best.first.Number })
 	})
 	if len(known) < len(left.Keepers) {
 		if !t.record(ctx, left.with(known)) {
@@ -80,10 +81,10 @@ func (t *Tenure) fetch(ctx context.Context, left *roster, each func(Mark)) error
 		}
 		*left = left.with(known)
 	}
-	return slices.MinFunc(offers, func(a, b offer) int { return cmp.Compare(a.first.Number, b.first.Number) }).accept(each)
+	return best.accept(each)
 }
 
-// collect asks every keeper, fenced or not. Once one has offered, it waits only for live backups, and only with patience.
+// collect asks every keeper, fenced or not. Once an offer will do, it waits only for live backups, and only with patience.
 func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err error) {
 	silent := slices.Clone(left.Keepers)
 	answers := make(chan offer, len(silent))
@@ -97,14 +98,16 @@ func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err 
 			answers <- t.ask(ctx, k, hello{Replica: left.at(k), Heir: true, Compares: !slices.Equal(live, []keeper{k})})
 		})
 	}
-	awaited := func(k keeper) bool { return len(offers) == 0 || awaitedBackup(k) }
+	enough := false
+	awaited := func(k keeper) bool { return !enough || awaitedBackup(k) }
 	var impatient <-chan time.Time
 	for view := t.service.latest.Load(); slices.ContainsFunc(silent, awaited); view = t.service.latest.Load() {
 		select {
 		case answer := <-answers:
 			silent = slices.DeleteFunc(silent, func(k keeper) bool { return k == answer.keeper })
 			if err = errors.Join(err, answer.err); answer.err == nil {
-				if offers = append(offers, answer); impatient == nil {
+				offers = append(offers, answer)
+				if _, enough = safest(view.View, left, offers); enough && impatient == nil {
 					impatient = time.After(t.service.cfg.Patience + distance)
 				}
 			}

@@ -35,6 +35,8 @@ type link struct {
 	unsent, unconfirmed, progress chan struct{}
 	// late is set while the backup has owed a confirmation for too long.
 	late atomic.Bool
+	// sole says that the store may name it and no other backup. It is under the tenure's lock.
+	sole bool
 	// roundTrip is the shortest time.Duration in which the backup has answered.
 	roundTrip atomic.Int64
 

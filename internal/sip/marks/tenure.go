@@ -36,7 +36,8 @@ type Tenure struct {
 	entered bool
 	// sealed says that an heir has had the marks from here, so nothing more is confirmed.
 	sealed bool
-	// links are the backups that must confirm each mark.
+	// links are the backups that must confirm each mark, but for the one that is excused.
+	excused *link
 	links   []*link
 	waiting []waiter // In order of number.
 }
@@ -57,6 +58,7 @@ func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
 	s.workers.Go(func() {
 		defer stop()
 		defer cancel()
+		s.workers.Go(func() { t.excuseFenced(ctx) })
 		t.lookUp(ctx)
 		newAppointer(t).run(ctx)
 		time.AfterFunc(keepTime, func() { s.shelf.tenures.CompareAndDelete(key, t) })
@@ -132,10 +134,13 @@ func (t *Tenure) leave(l *link) {
 	t.release()
 }
 
-// enter notes that no heir can get an earlier holder's marks any more.
-func (t *Tenure) enter() {
+// enter notes that the store names these links, so that no heir can get an earlier holder's marks any more.
+func (t *Tenure) enter(named []*link) {
 	t.mu.Lock()
 	t.entered = true
+	for _, l := range named {
+		l.sole = len(named) == 1
+	}
 	t.mu.Unlock()
 	t.release()
 }
@@ -154,7 +159,9 @@ func (t *Tenure) release() {
 	defer t.mu.Unlock()
 	confirmed := t.last
 	for _, l := range t.links {
-		confirmed = min(confirmed, l.confirmed.Load())
+		if l != t.excused {
+			confirmed = min(confirmed, l.confirmed.Load())
+		}
 	}
 	for t.entered && !t.sealed && len(t.waiting) > 0 && t.waiting[0].number <= confirmed {
 		close(t.waiting[0].confirmed)

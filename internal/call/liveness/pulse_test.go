@@ -9,7 +9,7 @@ import (
 func holdOnConnection(until time.Time) (*story, time.Time) {
 	s := &story{Watch: &Watch{}}
 	s.CalleeAnswered(start)
-	s.UseStream(true)
+	s.AllowPulses(true)
 	for {
 		now := s.NextProbe(false)
 		s.Probe(false)

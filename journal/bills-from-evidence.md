@@ -25,7 +25,10 @@ events, so a bill depended on the order in which a call heard of things, and eve
 |---|---|
 | Give every silent end's BYE on a connection a doubt back to its last probe | Rejected on paper. Ordinary held calls would have up to 30 s of doubt. |
 | Probe every silent end each second | Rejected on paper. Ends that suppress silence would draw thousands of requests a second at 30,000 calls. |
-| **Probe only those on connections that hold or have long been silent, while they reply** | Chosen. It costs 1.4 requests a second for each, and no write. That load was not measured. |
+| **Probe only phones on connections that hold or have long been silent, while they reply** | Chosen. It costs 1.4 requests a second for each, and no write. A carrier gets none, since it may hold thousands of calls. |
+
+In the lab, 1,000 calls on TLS were held again as soon as each hold ended, for 30 s, on three servers that shared three busy cores with the ends. The servers took 86.1 and 87.7 s of CPU in all without pulses,
+and 93.1 and 90.4 s with them, in alternate runs. That is 0.1 to 0.2 of a core for 1,000 held calls, and includes the marks of their connections, which were not counted apart.
 
 | Option for PostgreSQL | |
 |---|---|

@@ -192,3 +192,16 @@ func TestSilentLegsAreKeptUntilTheyHoldSomethingUp(t *testing.T) {
 		})
 	}
 }
+
+func TestDigitsThatMayBeAnEmergencyCallAreOneIfThePickupCannotWork(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(with2911)
+		carrier, desk, caller := w.carrier("first"), w.phone("2911"), w.phone("101")
+		w.phone("103").Dial("2911")
+		w.rings(desk)
+		caller.Codecs, carrier.Codecs = []string{g729}, []string{g729}
+		caller.Dial("*82911")
+		w.wait(500 * time.Millisecond)
+		expect(w, "the call", lastRequest(w, carrier, "INVITE").Recipient.User, "911")
+	})
+}

@@ -41,8 +41,10 @@ type pickup struct {
 	Other ident.CallID `cbor:"3,keyasint,omitempty"`
 	Until time.Time    `cbor:"4,keyasint"`
 
-	askAt    time.Time
-	location location // For that emergency call.
+	askAt time.Time
+	// That emergency call's number, once a ringing call has displaced it, and its location.
+	help     string
+	location location
 }
 
 // pickupIn returns what a phone's INVITE would pick up, or nil for an ordinary call.
@@ -111,7 +113,7 @@ func (p *pickup) found(s *step, other ident.CallID) {
 		p.giveUp(s, routing.NotFound)
 	default:
 		if p.Other, p.askAt = other, (time.Time{}); s.Emergency {
-			s.Emergency, p.Until = false, s.Now.Add(JoinTime)
+			s.Emergency, p.Until, p.help = false, s.Now.Add(JoinTime), s.Record.To
 			s.Record.To, s.Record.Direction = routing.PickupCode+p.Wanted.Extension, "internal"
 		}
 	}
@@ -152,7 +154,10 @@ func (p *pickup) join(own, ringing *step) {
 	}
 	waiting := ringing.leg(ringing.Hunt.For)
 	if !mayShareCodec(waiting, picker) {
-		own.end(routing.Incompatible, own.Now)
+		if p.help != "" {
+			own.Emergency, own.Record.To, own.Record.Direction = true, p.help, "outbound"
+		}
+		p.giveUp(own, routing.Incompatible)
 		return
 	}
 	own.Legs, own.GaveAway, own.out.Yields = nil, true, true

@@ -15,4 +15,14 @@ Six drains with fixed addresses, 150 calls and SRTP on every phone were run with
 A log of the saves shows why: in the drain they take up to 90 ms, where the median is 10. An end that has accepted its new anchor waits for the save of the other end's, and then for its grant of SRTP indexes.
 With 5 calls handed over in each step in place of 50, one run had worst gaps of 100 to 226 ms. That was not kept: it still fails, and a full server could not drain in 30 s.
 
-**Test.** `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.
+**Fixed addresses.** The burst was the drain's own. Every owner moved all its ends at once, whatever the size of a step, so each answer waited behind the others' saves. Owners now begin those moves 15 ms apart, and all within 0.9 s, while the old anchors still work.
+Three servers, 150 calls with SRTP and the lab shared three cores with 12 busy loops. The builds ran alternately:
+
+| Worst gap, ms | | | | | |
+|---|---|---|---|---|---|
+| All at once | 228 | 118 | 162 | 317 | 297 |
+| Spread out | 117 | 176 | 141 | 120 | 123 |
+
+The first three pairs stopped the server as its drain was ending and settled for only 1 s, and five of those six runs failed for calls that had not ended by then. With floating addresses the same load gave 68 ms, in one run.
+
+**Test.** `TestADrainsMovesOffAFixedAddressAreSpreadOut`. For the lost call: `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.

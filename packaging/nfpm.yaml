@@ -17,6 +17,7 @@ contents:
   - {src: packaging/stayline.service, dst: /lib/systemd/system/stayline.service}
   - {src: packaging/alerts.yaml, dst: /usr/share/doc/stayline/alerts.yaml}
   - {src: packaging/fail2ban.conf, dst: /usr/share/doc/stayline/fail2ban.conf}
+  - {src: packaging/hook-aws, dst: /usr/share/doc/stayline/hook-aws}
   - {src: docs/, dst: /usr/share/doc/stayline, type: tree}
   - {src: LICENSE, dst: /usr/share/doc/stayline/copyright}
   - {dst: /etc/stayline, type: dir}

@@ -98,7 +98,7 @@ func (a *Audio) settle(s Side) {
 	if a.Anchor.IsValid() && !a.needsOnward(s) || s.State == Clearing || !a.allocateAt.IsZero() {
 		return
 	}
-	allocation := Allocation{Leg: s.ID}
+	allocation := Allocation{Leg: s.ID, Onward: a.Anchor.IsValid()}
 	if s.IsPhone() {
 		allocation.Near = s.Path.Flow.Local.Addr()
 	}

@@ -79,6 +79,8 @@ type Trunks interface {
 type Allocation struct {
 	Leg  ID
 	Near netip.Addr
+	// Onward says that the end has an anchor which still works.
+	Onward bool
 }
 
 // Message is a packet for an end.

@@ -64,7 +64,8 @@ type Config struct {
 // Owner has the calls that this server runs.
 type Owner struct {
 	Config
-	pacer pacer
+	pacer      pacer
+	nextOnward time.Time // onward.go
 
 	calls    map[ident.CallID]*hosted
 	ready    []*hosted // The calls whose next step waits for stepTogether.

@@ -150,7 +150,7 @@ func (o *Owner) ask(c *hosted, effects call.Effects) {
 		o.Resolve(host, func(remotes []netip.AddrPort) { later(call.Resolved{Host: host, Remotes: remotes}) })
 	}
 	for _, allocation := range effects.Allocate {
-		o.requestAnchor(c, allocation, allocationTries)
+		o.allocate(c, allocation)
 	}
 	for _, anchor := range effects.Ask {
 		o.Orders.Submit(o.order(c, anchor.Addr(), peer.ToHolder{Ask: &anchor}))

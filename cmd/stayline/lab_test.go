@@ -73,7 +73,7 @@ func (o *operator) expect(report *judge.Report, verdict judge.Verdict) {
 func TestLabSmallScenariosPass(t *testing.T) {
 	t.Parallel()
 	const longer = "lease_ms: 160\n"
-	for name, lease := range map[string]string{"small-server-loss": "", "small-leader-loss": longer, "small-fixed-addresses": longer, "small-business": longer, "small-slow-moves": longer} {
+	for name, lease := range map[string]string{"small-server-loss": "", "small-leader-loss": longer, "small-fixed-addresses": longer, "small-business": longer} {
 		t.Run(name, func(t *testing.T) {
 			o := newLabOperator(t)
 			o.saveScenario(name, "\naddresses:", "\n"+lease+"addresses:")
@@ -83,6 +83,17 @@ func TestLabSmallScenariosPass(t *testing.T) {
 				t.Error("no call was taken over")
 			}
 		})
+	}
+}
+
+func TestLabWaitsOutAStallAndTakesOverALossWhereMovesAreSlow(t *testing.T) {
+	o := newLabOperator(t)
+	o.saveScenario("small-slow-moves", "\naddresses:", "\nlease_ms: 160\naddresses:")
+	report := o.judged("lab run s.yaml")
+	o.expect(report, judge.Pass)
+	const stall, loss = 0, 2
+	if len(report.Faults) <= loss || report.Faults[stall].CallsTakenOver > 0 || report.Faults[loss].CallsTakenOver == 0 {
+		t.Error("calls were taken over in the stall, or none after the loss")
 	}
 }
 

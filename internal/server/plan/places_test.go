@@ -43,6 +43,13 @@ func TestHeirsAreInTheSiteAndInAnotherRack(t *testing.T) {
 	}
 }
 
+func TestAnAddressThatIsNotServedGoesToAnotherSite(t *testing.T) {
+	view := twoSites()
+	if heir := plan.New(view).Relief(view.Addresses[ip(1, 1)]); heir < 5 {
+		t.Errorf("it goes to %d, which has the same uplink", heir)
+	}
+}
+
 func TestNewCallsStayInTheirSite(t *testing.T) {
 	p := plan.New(twoSites())
 	for n := range 100 {

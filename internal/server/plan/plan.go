@@ -75,11 +75,15 @@ func New(view *cluster.View) *Plan {
 
 // Without returns the plan that would follow from the servers' fences.
 func (p *Plan) Without(lost ...ident.Incarnation) *Plan {
+	return p.supposing(func(s *cluster.Server) { s.Fenced = true }, lost...)
+}
+
+func (p *Plan) supposing(change func(*cluster.Server), servers ...ident.Incarnation) *Plan {
 	view := *p.view
 	view.Servers = maps.Clone(view.Servers)
-	for _, inc := range lost {
+	for _, inc := range servers {
 		server := view.Servers[inc]
-		server.Fenced = true
+		change(&server)
 		view.Servers[inc] = server
 	}
 	return New(&view)
@@ -90,7 +94,9 @@ func (p *Plan) Relief(address cluster.Address) ident.Incarnation {
 	if address.Fixed {
 		return 0
 	}
-	heir := p.view.Servers[p.Without(address.Holder).heirs[address.IP]]
+	// What keeps the holder from serving it may be common to its site.
+	after := p.supposing(func(s *cluster.Server) { s.Fenced, s.Ends = true, cluster.ManySilent }, address.Holder)
+	heir := p.view.Servers[after.heirs[address.IP]]
 	if giver := p.view.Servers[address.Giver]; address.Giver != address.Holder && p.view.Live(address.Giver) && giver.Relieves() && !giver.Ends.Silent() {
 		heir = giver // The network still delivers it there.
 	}

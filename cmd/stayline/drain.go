@@ -12,11 +12,14 @@ import (
 
 func init() {
 	var site, rack string
-	flags := clusterCommand(root, &cobra.Command{Use: "drain [NODE]", Short: "Hand the calls and addresses of a node, rack or site to the others", Args: cobra.MaximumNArgs(1)},
+	nodeOrPlace := func(cmd *cobra.Command, args []string) error {
+		if site+rack != "" {
+			return cobra.ExactArgs(0)(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
+	flags := clusterCommand(root, &cobra.Command{Use: "drain [NODE]", Short: "Hand the calls and addresses of a node, rack or site to the others", Args: nodeOrPlace},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
-			if len(args) == 1 == (site+rack != "") {
-				return badInput(errors.New("name either one node, or a --site, a --rack or both"))
-			}
 			if len(args) == 1 {
 				return drainNode(cmd, client, ident.NodeName(args[0]))
 			}

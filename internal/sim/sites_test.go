@@ -30,14 +30,32 @@ func (s *stage) eachAddressMovedAtMost(times int) {
 	}
 }
 
+func (s *stage) cutSites(east, west []*node) {
+	for _, x := range east {
+		for _, y := range west {
+			s.cutApart(x, y)
+		}
+	}
+}
+
+func TestAPartedSiteTakesOverWhenTheOtherLosesItsUplink(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, east, west []*node) {
+		s.cutSites(east, west)
+		s.talkFor(8*time.Second, 5*time.Second, a, b)
+		if s.nodeOf(a) == s.nodeOf(b) {
+			s.broken("only one server has an end")
+		}
+		working := s.nodeOf(a).site()
+		s.world.faults.unheard, s.world.faults.unhearing = working, working
+		s.talkFor(10*time.Second, 5*time.Second, a, b)
+		s.world.faults.unheard, s.world.faults.unhearing = nil, nil
+	})
+}
+
 func TestALinkBetweenSitesThatFlapsCostsOneDecision(t *testing.T) {
 	acrossSites(t, func(s *stage, a, b *end, east, west []*node) {
 		for range 3 {
-			for _, x := range east {
-				for _, y := range west {
-					s.cutApart(x, y)
-				}
-			}
+			s.cutSites(east, west)
 			s.talkFor(8*time.Second, 5*time.Second, a, b)
 			s.replaced(2)
 			for _, n := range slices.Concat(east, west) {

@@ -23,6 +23,7 @@ func (h *harness) buildNetwork(ctx context.Context) (err error) {
 	s := h.Scenario
 	config := network.Config{Sites: h.sites(), AddressMove: s.Network.AddressMove.Duration(), Firewall: s.Network.Firewall}
 	config.SiteLoss, config.SiteJitter, config.TiebreakerRTT = s.Network.ClusterLoss, s.Network.ClusterJitter.Duration(), s.Network.TiebreakerRTT.Duration()
+	config.Routed = s.Network.Routed
 	if s.Network.Sites > 1 {
 		config.SiteRTT = s.Network.ClusterRTT.Duration()
 	}

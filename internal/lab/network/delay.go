@@ -59,7 +59,7 @@ func (n *Network) delayMoves(ctx context.Context) error {
 			if err != nil {
 				return nil, err
 			}
-			if !gateway.Contains(packet.SenderIP) || packet.SenderIP == gateway.Addr() {
+			if !gateway.Contains(packet.SenderIP) || packet.SenderIP == gateway.Addr() || n.config.beyondRouter(packet) {
 				continue
 			}
 			if !pinned[packet.SenderIP] {

@@ -30,6 +30,7 @@ type Config struct {
 	SiteJitter    time.Duration
 	TiebreakerRTT time.Duration // Between TiebreakerSite and any other.
 	AddressMove   time.Duration // From a host's ARP announcement until the gateway follows it.
+	Routed        bool          // The gateway follows no announcement from outside the site of its address.
 	Firewall      bool          // Each host has a stateful one.
 }
 
@@ -87,7 +88,7 @@ func (n *Network) build(ctx context.Context) (err error) {
 			return fmt.Errorf("make a delay line between sites: %w", err)
 		}
 	}
-	if n.config.AddressMove > 0 {
+	if n.config.AddressMove > 0 || n.config.Routed {
 		if err := n.delayMoves(ctx); err != nil {
 			return fmt.Errorf("listen for ARP: %w", err)
 		}
@@ -165,7 +166,7 @@ func (n *Network) configure(host Host, fixed []netip.Addr) error {
 		return err
 	}
 	errs := []error{
-		netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(host.IP(), gateway.Bits()))}),
+		n.addSubnets(link, host),
 		netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Gw: gateway.Addr().AsSlice()}),
 		pin(link, gateway.Addr(), gatewayMAC()),
 	}

@@ -106,7 +106,8 @@ type Network struct {
 	ClusterJitter Millis  `yaml:"cluster_jitter_ms,omitempty"`
 	// TiebreakerRTT, unless zero, puts one member alone at a further place, this far from every site.
 	TiebreakerRTT Millis        `yaml:"tiebreaker_rtt_ms,omitempty"`
-	Racks         int           `yaml:"racks,omitempty"` // In each site.
+	Routed        bool          `yaml:"routed,omitempty"` // Each site has subnets of its own.
+	Racks         int           `yaml:"racks,omitempty"`  // In each site.
 	EndpointRTT   Range[Millis] `yaml:"endpoint_rtt_ms"`
 	EndpointLoss  float64       `yaml:"endpoint_loss"`
 	AddressMove   Millis        `yaml:"address_move_ms"`

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -52,10 +53,14 @@ func (r *Reach) NoteView() {
 // worth a try if only one asks: when several do, the fault is more likely beyond them all. One that has
 // only just failed that try itself waits, or standbys would replace each other for as long as the way is cut for all.
 func (r *Reach) heedRequesters(hasTarget bool) bool {
-	if len(r.requesters) > 1 {
+	self := r.View.Servers[r.Self]
+	// The servers of one other site, or beyond a cut, may share an uplink that this one does not need. So they count as one.
+	unrelated := func(s cluster.Server) bool {
+		return s.Place.Site != r.requesters[0].Place.Site || s.Place.Site == self.Place.Site && self.Standing != cluster.Parted
+	}
+	if len(r.requesters) > 1 && slices.ContainsFunc(r.requesters, unrelated) {
 		r.severalAskedAt = r.Now()
 	}
-	self := r.View.Servers[r.Self]
 	if !hasTarget && self.Standing != cluster.Unfit && (self.Standing == cluster.Steady || !r.WasCutOff) && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
 		r.replace()
 	}

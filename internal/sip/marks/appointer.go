@@ -172,7 +172,9 @@ func (a *appointer) awaitsFirst(view *cluster.View) bool {
 // awaitsFar reports whether the store must go on naming what it does, since the links would not outlive this site.
 func (a *appointer) awaitsFar(view *cluster.View, links []*link) bool {
 	isFar := func(l *link) bool { return a.far(l.backup) }
-	possible := slices.ContainsFunc(view.SortedServers(), func(s cluster.Server) bool { return !s.Fenced && stays(s) && a.far(s) })
+	possible := slices.ContainsFunc(view.SortedServers(), func(s cluster.Server) bool {
+		return !s.Fenced && stays(s) && a.far(s) && s.Standing != cluster.Parted // The cut may last.
+	})
 	if !possible || slices.ContainsFunc(links, func(l *link) bool { return isFar(l) && a.failing[l].IsZero() }) {
 		a.exposedAt = time.Time{}
 		return false

@@ -57,3 +57,12 @@ func TestAnHeirFetchesMarksFromBeyondACutByWayOfAMember(t *testing.T) {
 	w.pass(heir, 3)
 	w.wantInherited(want...)
 }
+
+func TestPhonesDoNotWaitForABackupBeyondACut(t *testing.T) {
+	for standing, waits := range map[cluster.Standing]bool{cluster.Steady: true, cluster.Parted: false} {
+		view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{2: {Place: cluster.Place{Site: "west"}, Standing: standing}}}
+		if got := new(appointer).awaitsFar(view, nil); got != waits {
+			t.Errorf("with a far server that is %v, they wait: %t", standing, got)
+		}
+	}
+}

@@ -8,10 +8,10 @@ const (
 	// OnProbation has yet to keep its lease, without trouble, for long enough.
 	OnProbation Standing = iota
 	Steady
-	// Unanswered drains because its few ends are silent, and ends that drain by itself.
-	Unanswered
 	// Parted was replaced with a group whose links to the other servers failed. The group still reach each other.
 	Parted
+	// Unanswered drains because its few ends are silent, and ends that drain by itself.
+	Unanswered
 	// Limping was replaced for a bad link of its own, or a lack of CPU.
 	Limping
 	// Unfit could not serve an address now.
@@ -19,7 +19,7 @@ const (
 )
 
 func (s Standing) String() string {
-	return [...]string{"on_probation", "steady", "unanswered", "parted", "limping", "unfit"}[s]
+	return [...]string{"on_probation", "steady", "parted", "unanswered", "limping", "unfit"}[s]
 }
 
 // SetAside reports whether the standing comes with a fence, and passes to the node's next incarnation.

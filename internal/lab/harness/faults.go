@@ -109,6 +109,9 @@ func (h *harness) fire(ctx, playing context.Context, f *fault) (end func() error
 		stopped = slices.DeleteFunc(working, func(n *node) bool { return n.isolated == 0 || slices.Contains(nodes, n) })
 		watched = slices.DeleteFunc(slices.Concat(nodes, stopped), func(n *node) bool { return !n.Server || n.poweredOff })
 		began = judge.Fault{ID: f.plan.ID, Nodes: names(nodes), Stopped: names(stopped), At: at, End: at}
+		if f.plan.Peer == scenario.OtherSites {
+			began.Across = names(h.inOtherSites(nodes))
+		}
 		f.nodes, f.at, f.index, o.Faults = nodes, at, len(o.Faults), append(o.Faults, began)
 	})
 	h.Watcher.Fault(f.plan, began, false)

@@ -82,7 +82,10 @@ func (h *harness) cut(plan scenario.Fault, nodes []*node) (heal func() error, er
 		cut.Hosts = append(cut.Hosts, n.host)
 	}
 	if plan.Peer == scenario.OtherSites {
-		cut.Cluster, cut.Endpoints, cut.Others = false, false, h.inOtherSites(nodes)
+		cut.Cluster, cut.Endpoints = false, false
+		for _, n := range h.inOtherSites(nodes) {
+			cut.Others = append(cut.Others, n.host)
+		}
 	}
 	mend, err := h.network.Cut(*cut)
 	if err != nil {
@@ -95,14 +98,14 @@ func (h *harness) cut(plan scenario.Fault, nodes []*node) (heal func() error, er
 	}, nil
 }
 
-// inOtherSites lists the hosts of the sites that have none of the nodes, but for the tie-breaker.
-func (h *harness) inOtherSites(nodes []*node) (hosts []network.Host) {
+// inOtherSites lists the nodes of the sites that have none of these, but for the tie-breaker.
+func (h *harness) inOtherSites(nodes []*node) (others []*node) {
 	for _, other := range h.nodes {
 		if other.site != network.TiebreakerSite && !slices.ContainsFunc(nodes, func(n *node) bool { return n.site == other.site }) {
-			hosts = append(hosts, other.host)
+			others = append(others, other)
 		}
 	}
-	return hosts
+	return others
 }
 
 // powerOff silences the machines, so that the kill that follows sends no reset.

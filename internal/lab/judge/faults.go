@@ -40,7 +40,7 @@ func (j *judge) readFaults() {
 		}
 		fired := j.observed.Faults[i]
 		j.faults = append(j.faults, &fault{
-			Fault: fired, plan: plan, affected: slices.Concat(fired.Nodes, fired.Stopped), silences: map[*end]time.Duration{},
+			Fault: fired, plan: plan, affected: slices.Concat(fired.Nodes, fired.Across, fired.Stopped), silences: map[*end]time.Duration{},
 			report: &FaultReport{ID: plan.ID, Kind: plan.Kind, Expect: plan.Expect, Nodes: fired.Nodes, At: j.second(fired.At)},
 		})
 	}

@@ -38,7 +38,9 @@ type Observed struct {
 type Fault struct {
 	ID    string           `json:"id"`
 	Nodes []ident.NodeName `json:"nodes"`
-	At    trace.Time       `json:"at"`
+	// Across are the nodes at the other end of a link between sites that it cut. Either end may be the one to go.
+	Across []ident.NodeName `json:"across,omitempty"`
+	At     trace.Time       `json:"at"`
 	// End is when the fault was ended, or At for a crash that has no length.
 	End trace.Time `json:"end"`
 	// Repaired is when all its nodes were back; zero if they never were.

@@ -151,7 +151,7 @@ func candidates(servers []cluster.Server) []cluster.Server {
 		}
 		return s.Standing
 	}
-	for _, standing := range [...]cluster.Standing{cluster.Steady, cluster.OnProbation, cluster.Unanswered, cluster.Parted, cluster.Limping, cluster.Unfit} {
+	for _, standing := range [...]cluster.Standing{cluster.Steady, cluster.OnProbation, cluster.Parted, cluster.Unanswered, cluster.Limping, cluster.Unfit} {
 		switch tier := slices.DeleteFunc(slices.Clone(servers), func(s cluster.Server) bool { return s.Fenced || rank(s) != standing }); {
 		case len(tier) == 0:
 		case standing == cluster.Limping: // They may not reach each other, so one takes all.

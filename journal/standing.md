@@ -34,5 +34,7 @@ Its servers return as `parted`. Unlike limping ones they share the work if they 
   Waiting for a far backup helps only where sites are named. Guessing sites from round trips fails for a cloud's zones. An heir now asks a parted keeper by way of every member too, since one of them reaches both sides.
   Two runs then had no reset and no lost call, with worst silences of 2,727 and 2,607 ms.
 - **One cut of 15 s earned a wait of 5 minutes.** The parted servers rejoined through the tie-breaker and were fenced again every 4.5 s, probably because their own members could not learn of them and so gave no lease. Each time made the wait four times as long. Those fences no longer count.
+- **A parted site stood by while the other lost its uplink.** It has no ends to probe, and such a server heeded only a lone request. The requests of one other site now count as one.
+  The first try drained the servers that asked. They passed their addresses to each other, since a draining server ranked above a parted one, and their calls could not cross the cut. So a parted server ranks higher, and fences.
 
 Of the 2.7 s, about 1.5 are the link meter's and 0.8 the settling. A link that carries nothing could be judged sooner than one that loses a fifth.

@@ -77,7 +77,7 @@ func (r *Reach) replace() {
 		switch {
 		case server.Ends == cluster.NeverAnswered && !r.Entry.ProbesWork:
 		case r.Root.Writes(server.Key()):
-		case server.Ends != cluster.FewSilent:
+		case server.Ends != cluster.FewSilent, r.View.Servers[r.Self].Standing == cluster.Parted: // A drain cannot cross a cut.
 			server.Heirs = r.Plan.Without(r.silent()...).Heirs(server.Incarnation)
 			r.Fence(server)
 		case !server.Draining && !r.Draining():

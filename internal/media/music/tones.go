@@ -27,7 +27,7 @@ var (
 
 // cadence sounds the pitches for the first length, pauses for the second, and so on.
 func cadence(hertz []float64, milliseconds ...int) func() []int16 {
-	const loudness = 2500 // About -19 dBm0 for each pitch.
+	loudness := 5000 / float64(len(hertz)) // About -13 dBm0 for one pitch, or -19 for each of two.
 	return sync.OnceValue(func() (samples []int16) {
 		for n, length := range milliseconds {
 			part := make([]int16, length*rate/1000)

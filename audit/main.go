@@ -119,7 +119,7 @@ func run(ctx context.Context, dir string, servers int, options *traffic.Options,
 	err = cluster.Break(ctx, plan)
 	time.Sleep(6 * time.Second) // long enough for a call that the last fault lost to show
 	stop()
-	return errors.Join(err, <-recorded)
+	return errors.Join(err, <-recorded, cluster.Panics())
 }
 
 func recordCommand() *cobra.Command {

@@ -94,6 +94,17 @@ func (r *Rig) Stop() {
 	}
 }
 
+// Panics returns an error for each node that has logged a panic and gone on, which no end need have noticed.
+func (r *Rig) Panics() (err error) {
+	for _, n := range r.nodes {
+		log, unread := os.ReadFile(filepath.Join(n.dir, "log"))
+		if err = errors.Join(err, unread); strings.Contains(string(log), "a panic ends one") {
+			err = errors.Join(err, fmt.Errorf("%s panicked; see its log in %s", n.name, n.dir))
+		}
+	}
+	return err
+}
+
 func (n *node) config() string { return filepath.Join(n.dir, "node.yaml") }
 
 func (n *node) configure(i int, options *traffic.Options) error {

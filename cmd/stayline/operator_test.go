@@ -96,7 +96,10 @@ func (o *operator) up(flags string) (stop func()) {
 	if err := cmd.Start(); err != nil {
 		o.Fatal(err)
 	}
-	o.Cleanup(func() { _ = cmd.Process.Kill(); _ = cmd.Wait() })
+	o.Cleanup(func() {
+		_, _ = cmd.Process.Kill(), cmd.Wait()
+		nettest.Must(o, localcluster.Panics(filepath.Join(o.folder, "c")))
+	})
 	o.await("cluster.json is written", func() bool { return len(o.state().Nodes) > 0 })
 	return func() {
 		nodes := o.state().Nodes

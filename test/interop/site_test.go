@@ -81,6 +81,7 @@ func newSiteWithLease(t *testing.T, mode config.AddressMode, lease time.Duration
 	siptest.WriteCertificate(t, s.certificate(), nodes[0].SIP.TLSKey, names...)
 	s.cluster, err = localcluster.Create(filepath.Join(s.dir, "cluster"), nodes)
 	nettest.Must(t, err)
+	t.Cleanup(func() { nettest.Must(t, localcluster.Panics(s.cluster.Dir)) })
 	for host := range network.Host(servers) {
 		s.boot(host)
 	}

@@ -23,6 +23,9 @@ const (
 	Call    Scope = "call"
 )
 
+// LogPrefix begins the message that is logged for a contained panic.
+const LogPrefix = "a panic ends one "
+
 const (
 	exitCode = 1 // After 2, which means bad input, the package's unit would not restart the node.
 	// lastWords is how long the exit waits for a standard error that nobody reads.
@@ -71,7 +74,7 @@ func report(scope Scope, log *slog.Logger, cause any, attributes []slog.Attr) {
 	for _, attribute := range attributes {
 		details = append(details, attribute)
 	}
-	log.Error("a panic ends one "+string(scope), details...)
+	log.Error(LogPrefix+string(scope), details...)
 }
 
 // Escalate is deferred by code that changes what many calls share. No Contain further up stops its panic.

@@ -100,6 +100,9 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 	}
 	h.stopNodes()
 	h.noteLengthenedLeases()
+	if err := localcluster.Panics(h.cluster.Dir); err != nil {
+		h.observed.Problems = append(h.observed.Problems, err.Error())
+	}
 	observed, err := json.Marshal(h.observed)
 	if err != nil {
 		return nil, err

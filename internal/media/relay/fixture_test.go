@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/panics"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 )
@@ -104,13 +106,23 @@ func (s *site) change(edit func(*cluster.View), to ...*server) {
 	}
 }
 
+// panicWatch is a log that fails the test at a contained panic.
+type panicWatch struct{ t *testing.T }
+
+func (w panicWatch) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(panics.LogPrefix)) {
+		w.t.Errorf("%s", line)
+	}
+	return os.Stderr.Write(line)
+}
+
 // server starts a relay that holds one address.
 func (s *site) server(edits ...func(*Config)) *server {
 	n := len(s.all) + 1
 	srv := &server{ip: s.ip(10 + n), gate: &testGate{}, reports: map[netip.AddrPort][]media.Report{}}
 	c := Config{
 		Incarnation: ident.Incarnation(n), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(s.ip(n), 7000)},
-		Secret: s.secret, Gate: srv.gate, SIP: usualSIP,
+		Secret: s.secret, Gate: srv.gate, SIP: usualSIP, Log: slog.New(slog.NewTextHandler(panicWatch{s.t}, nil)),
 		OnReport: func(r media.Report) {
 			srv.mu.Lock()
 			defer srv.mu.Unlock()

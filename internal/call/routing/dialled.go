@@ -10,7 +10,7 @@ import (
 const (
 	// PickupCode is dialled to answer a call that rings elsewhere.
 	PickupCode = "*8"
-	// showCode is dialled elsewhere to show a number that is usually hidden.
+	// showCode is dialled in North America to show a number that is usually hidden.
 	showCode = "*82"
 )
 
@@ -54,8 +54,8 @@ func Read(dir directory.Directory, tenant, dialled string) Meaning {
 }
 
 // onlyPicksUp reports whether the pickup code was dialled before an extension, as in *84911, and can be no other code.
-func (r router) onlyPicksUp(tenant, dialled string) bool {
+func (r router) onlyPicksUp(tenant string, p plan, dialled string) bool {
 	extension, found := strings.CutPrefix(dialled, PickupCode)
 	_, exists := r.extension(tenant, extension)
-	return found && exists && !strings.HasPrefix(dialled, showCode)
+	return found && exists && (p.country != northAmerica || !strings.HasPrefix(dialled, showCode))
 }

@@ -76,3 +76,13 @@ func TestPickupIsNoEmergencyCallUnlessItBeginsLikeACallerIDCode(t *testing.T) {
 		}
 	}
 }
+
+func TestOutsideNorthAmericaAPickupIsNeverAnEmergencyCall(t *testing.T) {
+	dir := build(t, directory.Tenant{CountryCode: "49", Phones: []directory.Phone{{Extension: "2112", Password: "secret"}}})
+	if meant := Read(dir, "t", "*82112"); !meant.PicksUp || meant.Target.Emergency {
+		t.Errorf("an extension: %+v", meant)
+	}
+	if meant := Read(dir, "t", "*82911"); meant.PicksUp || !meant.Target.Emergency {
+		t.Errorf("no extension: %+v", meant)
+	}
+}

@@ -188,7 +188,7 @@ func (r router) dial(tenant, dialled string) Target {
 func (r router) dialPublic(tenant, dialled string) Target {
 	t, _ := r.dir.Tenant(tenant)
 	p := tenantPlan(t)
-	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok && !r.onlyPicksUp(tenant, dialled) {
+	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok && !r.onlyPicksUp(tenant, p, dialled) {
 		return emergencyTarget(tenant, emergency)
 	}
 	number, whole := p.e164(dialled)

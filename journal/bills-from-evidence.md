@@ -56,6 +56,7 @@ and 93.1 and 90.4 s with them, in alternate runs. That is 0.1 to 0.2 of a core f
 | Three copies may each be 0.4 s early or late. | A thaw and a delayed datagram passed for them, in 1 of 20,000 seeds. | They may only be late. |
 | Audio after a move shows that the connection outlived it. | Drain seed 1000130, 3.5 s long. The old code had this too. | Only a message does. |
 | An end that never paused left when its audio stopped. | It had asked to hold, in an outage. | A later request voids that witness. |
+| Only a later request does. | In silent seed 41001805 the audio stopped with the re-INVITE. The bill was 32 s short, without a doubt. | So does one at the same time. |
 
 An end that mutes for the first time in an outage and then hangs up gives its anchor just what a talking end gives that hangs up at that moment. One of the two must be wrong: either the first has no doubt, or the second has one although its witness survived.
 I kept the second right, since it is by far the commoner.

@@ -49,6 +49,11 @@ func TestTalkingEndWhoseAnchorListensThroughAnOutageIsBilledWithoutDoubt(t *test
 	})
 }
 
+// Its audio stops with its re-INVITE, which it gives up after 32 s.
+func TestEndThatAsksToHoldInALongOutageIsNotTakenToHaveLeftThen(t *testing.T) {
+	replaySeeds(t, DrawSilent, map[string][]uint64{"its last packet passed for its leaving": {41001805}})
+}
+
 // A server cannot tell such a BYE from one that it finds in its socket after a freeze.
 func TestSilentEndThatHangsUpJustAsTheStoreReturnsIsBilledToItsBye(t *testing.T) {
 	tellEach(t, Plan{}, []time.Duration{20 * time.Millisecond, 60 * time.Millisecond, 100 * time.Millisecond}, func(s *stage, after time.Duration) {

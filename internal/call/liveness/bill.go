@@ -70,8 +70,9 @@ func (e *Evidence) end() Moment {
 	if e.found(saidBye) { // Else it may have gone without a word.
 		raise(&m.Earliest, e.presumed())
 	}
-	// An end that has never paused left when an anchor that was listening had its last packet, unless it asked to hold.
-	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && txn.Latest(m.Earliest, e.requestedAt).Sub(stop) < closeEnough {
+	// An end that has never paused left when an anchor that was listening had its last packet, unless it asked to hold
+	// then or later.
+	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && m.Earliest.Sub(stop) < closeEnough && stop.Sub(e.requestedAt) > closeEnough {
 		lower(&m.Latest, txn.Latest(stop, m.At))
 	}
 	lower(&m.Earliest, m.At)

@@ -317,13 +317,13 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 	if !j.wentUnseen(e) {
 		return span{j.knownUntil(e, left.from), left.to}
 	}
-	known := span{min(j.knownUntil(e, left.from), max(j.lastRead(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
+	known := span{min(left.from, max(j.lastRead(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
 	if j.world.plan.Rough || e.party.stream != nil { // A slow response shows only that the end was there when it was asked.
 		known.from -= copyGap
 	}
 	for _, b := range j.world.faults.blows {
 		if trouble, found := j.troubleAt(e, b.from); found && b.to > left.from && b.from < left.to+probedWithin && (j.losesBye(e, trouble) || j.clearsIn(record, b.span)) {
-			known.to = max(known.to, left.to, b.to) // The cluster gets the same from one that hung up in that.
+			known.to = max(known.to, left.to, b.from) // The cluster gets the same from one that hung up in that.
 		}
 	}
 	return known

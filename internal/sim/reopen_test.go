@@ -55,7 +55,8 @@ func TestAudioIsBackBeforeTheClaimAndDoesNotNoticeIt(t *testing.T) {
 		}
 		accounts := w.store.core.List(cluster.TakeoverPrefix)
 		for _, entry := range accounts {
-			account := decode[cluster.Takeover](entry.Value)                                                                                                    // No list is final before both logs have the fence.
+			account := decode[cluster.Takeover](entry.Value)
+			// No list is final before both logs have the fence.
 			if fenced := txn.Latest(account.QuietAt, w.incarnations[account.Survivor].fenceAnsweredAt); account.ListedAt.Sub(fenced).Abs() > time.Microsecond { // The store rounds.
 				s.broken("%s waited %v for its list", account.SurvivorName, account.ListedAt.Sub(fenced))
 			}

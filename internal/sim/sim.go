@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"stayline/internal/base/config"
-
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 )

@@ -188,6 +188,27 @@ func TestAnHeirSendsAtOnceUnderAnotherSSRCBeforeItsCallIsClaimed(t *testing.T) {
 	}
 }
 
+func TestAReserveGoesToOneHeirAlone(t *testing.T) {
+	l := newLeg(t)
+	for range 6 {
+		l.move()
+		l.hears(7, 10)
+	}
+	l.report()
+	reserve, heir := l.sending.Lanes[l.sending.Idle()], seatOf(l.holder+1)
+	for n := range 3 * media.GrantAhead { // Its owner grants no more.
+		if p := packet.RTP(l.sender.RTP(nil, audio(7, l.sequence+1+n), origin, l.now)); p != nil && p.SSRC() == reserve.SSRC {
+			t.Fatalf("the sender used index %d of %+v", p.Sequence(), reserve)
+		}
+	}
+	elsewhere := media.Seat{Anchor: origin.Peer, Tenure: heir.Tenure}
+	for _, seat := range []media.Seat{seatOf(l.holder), seatOf(l.holder + 2), elsewhere, {}, heir} {
+		if l.move(); l.sender.Inherit(seat) != (seat == heir) {
+			t.Errorf("the sender at %v gets the reserve of %v: %t", seat, heir, seat != heir)
+		}
+	}
+}
+
 // Every plaintext is zeros, so each ciphertext is its keystream. Earlier holders go on sending, and reports and orders
 // come late, twice or never.
 func TestNoKeystreamIsUsedTwice(t *testing.T) {

@@ -253,3 +253,30 @@ func TestReferThatItsSenderGaveUpIsNotCarriedOut(t *testing.T) {
 		}
 	})
 }
+
+// loseAcceptedRefer has a transfer's 202 die with the phone's server, as an outage of 40 s begins. The phone
+// uses TCP and soon gives its connection up, so it keeps its call.
+func loseAcceptedRefer(s *stage) {
+	w := s.world
+	s.bob.stream.patient = false
+	customer, transferor := s.call(s.carol, bob, s.bob)
+	s.hold(transferor, customer, true)
+	owner := s.owner().node
+	consulting, _ := s.call(s.bob, alice, s.alice)
+	owner.lagUntil = w.now + 200*time.Millisecond
+	transferor.Refer(alice, consulting.Leg)
+	s.pause(100 * time.Millisecond)
+	w.faults.strike(Fault{Kind: Crash, For: time.Minute}, w.routes[transferor.Server().Addr()].node)
+	s.loseMajority(40 * time.Second)
+	s.pause(50 * time.Second)
+	for _, e := range w.street.ends {
+		e.HangUp(trace.HungUp)
+	}
+	if s.await(time.Minute, func() bool { return s.recordOf(customer) != nil }); len(s.recordOf(customer).Transfers) > 0 {
+		s.broken("the transfer was made after its phone had given it up")
+	}
+}
+
+func TestTransferWhose202WasLostInALongOutageIsNotMade(t *testing.T) {
+	tellIn(t, Plan{Seed: 2, Connected: true}, loseAcceptedRefer)
+}

@@ -196,5 +196,5 @@ func (l *Leg) keepsSubscription() bool {
 	if l.agent.World.Loop.Now().Sub(l.referAt) < TransactionTimeout {
 		l.referAt = time.Time{}
 	}
-	return l.referAt.IsZero()
+	return l.referAt.IsZero() || l.agent.Quirks.AcceptsAnyNotify
 }

@@ -46,17 +46,20 @@ With several such threads, and half the pace at 70 ms, the cluster started in un
 
 ## Results
 
-Single runs on a shared machine, with a load of 45 to 120 on 32 cores. Sites are 70 ms apart, and an address takes 100 ms to move. No run lost a saved call.
+Each was run once, on a shared machine, with a load of 45 to 120 on 32 cores. Sites are 70 ms apart, and an address takes 100 ms to move. No run lost a saved call.
 
 | Run | Cores | Verdict | Worst silence, ms |
 |---|---|---|---|
 | `far-sites` with 3 servers, 60 calls | 3 | Passes | Site 573; drain 166 |
 | With 6 servers, 200 calls | 3 | Fails; the lab ran 2.6 s late | Site 1,934; drain 1,557 |
-| With 9 servers, 9,000 phones, 600 calls | 11 | Passes | Site 1,326; drain 170 |
+| With 9 servers, 9,000 phones, 600 calls; seeds 1 and 8 | 11 | Both pass | Site 1,326 and 1,444; drain 170 and 168 |
 | Whole: 15 servers, 2,500 calls | 11 of the 24 it needs | Fails; the lab ran 15.7 s late | Site 2,300; drain 3,244 |
-| `two-sites` | 11 | Passes | Link 2,744; tie-breaker 0; rack 979; site 2,102 |
+| `two-sites`; seeds 1 and 7 | 11 | Both pass | Link 2,744 and 2,829; tie-breaker 0; rack 979 and 1,138; site 2,102 and 534 |
 
 The two starved runs replaced healthy servers, let stale audio through and refused probe calls.
+
+**The lab missed a bug**, since its neighbours are permanent. Once the ARP entries of two dead members fail, the renewals for them wait in the kernel and fill the socket's send buffer, so that none leaves for the living.
+Every survivor's lease then lapsed about once a second. The buffer now has room for 300 such queues. A socket for each peer would need no guess at a size, but a grantor would have one for each server.
 
 ## Leads
 
@@ -64,4 +67,5 @@ The two starved runs replaced healthy servers, let stale audio through and refus
 - A drain's gap is 20 ms and two detours of a round trip each: a packet is offered to the heir and handed back at each of its anchors. It need be offered only once.
 - In `two-sites` the site's loss cost carriers at most 1,187 ms, but a few phones 2,102. Not traced.
 - The whole, starved run had 4 missing and 10 needless re-INVITEs. Those that it listed were for calls of a server that was fenced while it drained. Not traced.
+- Calls cannot be handed across a cut. So a drain of the working site, while the other is parted and the cut lasts, would move the addresses and not the calls. Not tried.
 - A server without its uplink can find out whether that is back only by taking its addresses, with their calls. Each failed try cost up to 3.7 s.

@@ -36,5 +36,6 @@ Its servers return as `parted`. Unlike limping ones they share the work if they 
 - **One cut of 15 s earned a wait of 5 minutes.** The parted servers rejoined through the tie-breaker and were fenced again every 4.5 s, probably because their own members could not learn of them and so gave no lease. Each time made the wait four times as long. Those fences no longer count.
 - **A parted site stood by while the other lost its uplink.** It has no ends to probe, and such a server heeded only a lone request. The requests of one other site now count as one.
   The first try drained the servers that asked. They passed their addresses to each other, since a draining server ranked above a parted one, and their calls could not cross the cut. So a parted server ranks higher, and fences.
+  It then went on probation, and so gave the addresses back as the deaf servers rejoined: four more silences in 13 s. A parted server that is needed is now steady at once.
 
 Of the 2.7 s, about 1.5 are the link meter's and 0.8 the settling. A link that carries nothing could be judged sooner than one that loses a fifth.

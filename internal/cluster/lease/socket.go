@@ -21,6 +21,9 @@ const (
 	readBurst = 256
 	// networkControl is DSCP CS6 (RFC 4594 §3.2), which queues put ahead of audio.
 	networkControl = 48 << 2
+	// Packets for a machine that answers no ARP wait in the kernel, up to 208 KB for each, and count against the socket.
+	// With sendBuffer, those for 300 dead machines still leave room for the living.
+	sendBuffer = 64 << 20
 )
 
 // Dropped counts packets.
@@ -44,10 +47,12 @@ func listen[In, Out Renewal | Status](local netip.AddrPort, secret keys.Secret, 
 	if err != nil {
 		return nil, fmt.Errorf("lease socket: %w", err)
 	}
-	// These only help under load, and the socket works without them.
+	// These only help under load or faults, and the socket works without them.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, networkControl)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, 6)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 1<<20)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)      // Up to net.core.wmem_max.
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, sendBuffer) // With CAP_NET_ADMIN.
 	if err := unix.Bind(fd, sockaddr(local)); err != nil {
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("lease socket on %s: %w", local, err)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
+
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
@@ -49,5 +51,25 @@ func TestSocketTakesOnlyAuthenticMessages(t *testing.T) {
 	}
 	if len(got) != 1 || got[0] != 6 || dropped != (Dropped{Forged: 5, Malformed: 1}) {
 		t.Fatalf("received %v, want only 6; dropped %+v", got, dropped)
+	}
+}
+
+func TestRenewalsForMembersThatAnswerNoARPLeaveRoomForOthers(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	near, _ := nettest.Wire(t, "near", "far")
+	own, err := netlink.ParseAddr("192.0.2.1/24")
+	nettest.Must(t, err)
+	nettest.Must(t, netlink.AddrAdd(near, own))
+	var dropped Dropped
+	sender, err := listen[Status, Renewal](netip.MustParseAddrPort("192.0.2.1:0"), keys.NewSecret(), &dropped)
+	nettest.Must(t, err)
+	defer sender.close()
+	for range 1000 {
+		sender.send([]Addressed[Renewal]{{To: netip.MustParseAddrPort("192.0.2.2:7403")}, {To: netip.MustParseAddrPort("192.0.2.3:7403")}})
+	}
+	if dropped.Unsent > 0 {
+		t.Errorf("%d renewals found the socket full", dropped.Unsent)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -84,16 +85,21 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 	faulty, rested := !f.FaultSince.IsZero(), now.Sub(f.GaveUpAt)
 	switch was := self.Standing; {
 	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt)) && another(cluster.Server.Relieves),
-		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && another(cluster.Server.Sound),
+		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && another(cluster.Server.Sound) && !holdsAny(view, self.Incarnation),
 		was == cluster.Limping && calm < max(steadyAfter, limpingProof) && another(limpsLess),
 		was == cluster.Unfit && (faulty || !f.Stored): // One that joins as unfit follows an incarnation whose writes hung.
 		return was
 	case faulty && now.Sub(f.FaultSince) >= unfitAfter, rested < f.Rest/4 && another(cluster.Server.Stays):
 		return cluster.Unfit
-	case was == cluster.Steady, !faulty && rested >= f.Rest && calm >= steadyAfter:
+	// A parted server that is needed early is steady, or it would hand its addresses back to servers that have only just returned.
+	case was == cluster.Steady, was == cluster.Parted, !faulty && rested >= f.Rest && calm >= steadyAfter:
 		return cluster.Steady
 	}
 	return cluster.OnProbation
+}
+
+func holdsAny(view *cluster.View, server ident.Incarnation) bool {
+	return slices.ContainsFunc(view.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == server })
 }
 
 func (e *Entry) name(standing cluster.Standing) {

@@ -31,7 +31,7 @@ func TestStanding(t *testing.T) {
 		"the oldest of those who limp": {limping, limping, 0, Findings{}, probation},
 		"its link may flap":            {parted, steady, PartedProof / 2, Findings{}, parted},
 		"its link has held":            {parted, steady, PartedProof, Findings{}, steady},
-		"only its group is left":       {parted, parted, 0, Findings{}, probation},
+		"only its group is left":       {parted, parted, 0, Findings{}, steady},
 		"waits for its next try":       {unanswered, steady, long, Findings{RetryAt: now.Add(time.Second)}, unanswered},
 		"tries again":                  {unanswered, steady, long, Findings{RetryAt: now}, steady},
 		"nobody is left to do better":  {unanswered, unfit, long, Findings{RetryAt: now.Add(time.Second)}, steady},

@@ -45,7 +45,11 @@ The first way stays for an address that its holder cannot serve, and for a clust
 | Without the wait for a stall | 2,185 | 2,182 | |
 | With it | 2,643 and 2,640 | 548 | 60 |
 
+With moves of 20 s, a stall of 2 s cost 2,044 ms, a drain 79 and a lost machine 23,042, and no call was lost. That run still fails: the judge allows only 5 s after a fault for re-INVITEs and doubtful bills, and a call that was answered during the move was billed only from its ACK, without a doubt.
+
 ## Wrong guesses
 
+- Putting off the grantors' report seemed enough. But with moves of 20 s the other servers found the stalled one's links dead, and replaced it after 2.2 s. They now wait as long, which also delays the cure of a link that is really bad by up to 2.3 s.
+- An heir took phones whose TCP had backed off through a move of 20 s for ones with a gap, and reset dozens of connections. Its wait now begins when the address has come, and the next run reset none.
 - A first cut with 6 servers, 3 members, 4,000 phones and delay lines did not fit three cores, and showed only starvation.
 - The lab's judge counted the announcement of a server that had rejoined as an act of its fenced incarnation. It now allows gratuitous ARP, and nothing else, from a later incarnation where moves take time.

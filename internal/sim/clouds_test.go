@@ -100,3 +100,15 @@ func TestAnAddressIsDrawnBackFromAnHeirThatIsLostWhileItMoves(t *testing.T) {
 		}
 	})
 }
+
+func TestLinksThatLookDeadForAStallReplaceNobodyWhereMovesAreSlow(t *testing.T) {
+	tellIn(t, Plan{Move: config.Addresses{MoveTime: 20 * time.Second}.Move()}, func(s *stage) {
+		s.pause(2 * steadyAfter)
+		stalled, others := s.world.nodes[0], s.world.nodes[1:]
+		s.block(&stalled.noAudioTo, others...)
+		s.pause(noticeTime + 1500*time.Millisecond)
+		stalled.noAudioTo = nil
+		s.pause(5 * time.Second)
+		s.nobodyWasReplaced()
+	})
+}

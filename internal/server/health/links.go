@@ -49,6 +49,8 @@ type LinksConfig struct {
 	Vitals    func() Vitals
 	SlowStore func() bool
 	Raise     func(trouble.Kind, string)
+	// Patience is how long a stalled server is waited for. Its links look dead for as long.
+	Patience time.Duration
 }
 
 // Links finds and names the server's bad links, and replaces the servers that findCulprit names.
@@ -177,7 +179,7 @@ func (l *Links) replace(late bool) {
 		l.judged, l.verdict = l.View, next
 	}
 	culprits, peer := l.verdict.culprits, l.View.Servers[l.verdict.peer]
-	if culprits == nil || slices.Contains(culprits, l.Self) || late || l.Now().Sub(l.blamedSince) < l.Allow(settleTime, 2) || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
+	if culprits == nil || slices.Contains(culprits, l.Self) || late || l.Now().Sub(l.blamedSince) < l.Allow(max(settleTime, l.Patience), 2) || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
 		return
 	}
 	var fences []cluster.Server

@@ -117,6 +117,8 @@ type crashRig struct {
 	phones int
 	// afterOutage has the next holders take it that an outage has just ended.
 	afterOutage bool
+	// drawn, if set, is the next holders' Config.Drawn.
+	drawn func(netip.Addr) bool
 	// requests are those that the present holder has been given, by the phone's port.
 	requests map[uint16][]input
 }
@@ -145,6 +147,7 @@ func withPhone(t *testing.T, test func(r *crashRig, p *crashPhone)) {
 func (r *crashRig) succeed(inherited []marks.Mark) {
 	backup := newMemoryBackup(inherited)
 	cfg, epoch := r.cfg, r.epoch+1
+	cfg.Drawn = r.drawn
 	cfg.Backups = func(context.Context, cluster.Address) Backup { return backup }
 	r.rig, r.backup, r.requests = idleRig(r.t, cfg), backup, map[uint16][]input{}
 	if r.afterOutage {

@@ -114,10 +114,19 @@ func (a *arrival) serve(c *stream, secure *tlsrecord.Conn) (wanted bool) {
 	if unsent < len(a.TCP.Unacknowledged) {
 		time.AfterFunc(backlogProbe, func() { c.wire.missesBytes() })
 	}
-	// The peer may have been backing off since it was last heard, as it does through an outage.
-	time.AfterFunc(min(now.Sub(c.state.Heard()), longestBackOff), func() { watchForGap(c, 1) })
+	awaitBackOff(c, c.state.Heard())
 	c.site.t.group.Go(c.reader.run)
 	return true
+}
+
+// awaitBackOff comes before watchForGap. The peer may have been backing off from when it was last heard until the
+// network followed the address, and then waits for up to as long again.
+func awaitBackOff(c *stream, heard clock.Boot) {
+	if c.site.drawn() {
+		time.AfterFunc(min(clock.BootNow().Sub(heard), longestBackOff), func() { watchForGap(c, 1) })
+	} else if c.site.ctx.Err() == nil {
+		time.AfterFunc(time.Second, func() { awaitBackOff(c, heard) })
+	}
 }
 
 // watchForGap resets a connection whose last holder acknowledged bytes that no mark has, as one can

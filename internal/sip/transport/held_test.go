@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -114,6 +115,21 @@ func backOffThrough(t *testing.T, heirs int) {
 			r.takeOver(r.crash(), func() {})
 		}
 		time.Sleep(2*gapCheckEvery + time.Second)
+		r.path.lose(p.port, nil)
+		p.wantAnswered(request)
+	})
+}
+
+func TestAPhoneThatBacksOffInASlowMoveIsNotTakenForAGap(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		left, drawn := r.crash(), make(chan bool, 1)
+		r.path.lose(p.port, phonesBytes)
+		request := p.Register()
+		p.send(request)
+		r.drawn = func(netip.Addr) bool { return len(drawn) > 0 }
+		r.takeOver(left, func() {})
+		time.Sleep(2*gapCheckEvery + time.Second)
+		drawn <- true
 		r.path.lose(p.port, nil)
 		p.wantAnswered(request)
 	})

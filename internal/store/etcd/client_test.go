@@ -64,6 +64,15 @@ func TestASlowWriteIsCopiedOnlyIfTheLeaderIsGone(t *testing.T) {
 	}
 }
 
+func TestAWaitingWriteTurnsToANewLeader(t *testing.T) {
+	c, client := newCluster(t)
+	leader, sent, done := c.Leader(t, client), make(chan struct{}), make(chan error, 1)
+	go func() { done <- client.WriteThatHangsOnce(t.Context(), func() { close(sent) }) }()
+	<-sent
+	c.Stop(leader)
+	storetest.Eventually(t, "the write is answered", func() bool { return len(done) > 0 && <-done == nil })
+}
+
 func TestAMirrorReportsTheDifferenceAfterAGap(t *testing.T) {
 	c, writer := newCluster(t)
 	storetest.Do(t, writer, store.Txn{Then: []store.Op{{Key: "k/changed"}, {Key: "k/deleted"}, {Key: "k/kept"}}})

@@ -46,3 +46,18 @@ func (c *Client) Disconnect() (reconnect func()) {
 	c.keepOnly(append(members[:0:0], nowhere))
 	return func() { c.Introduce(members...) }
 }
+
+// WriteThatHangsOnce has endless patience. Its first copy calls sent, and is never answered.
+func (c *Client) WriteThatHangsOnce(ctx context.Context, sent func()) error {
+	var copies atomic.Int64
+	r := c.writing(nil)
+	r.patience = time.Hour
+	_, err := hedge(ctx, c, r, func(ctx context.Context, _ *grpc.ClientConn) (*pb.TxnResponse, error) {
+		if copies.Add(1) == 1 {
+			sent()
+			<-ctx.Done()
+		}
+		return &pb.TxnResponse{}, ctx.Err()
+	})
+	return err
+}

@@ -165,7 +165,8 @@ func hedge[R response](ctx context.Context, c *Client, r route, call func(contex
 			newest.link.doubt()
 			launch()
 		case <-changed:
-			if _, changed = c.ranked(); newest.link.doubted.Load() {
+			var links []*link
+			if links, changed = c.ranked(); newest.link.doubted.Load() || r.logged && links[0].heard.Load().leads && latest[links[0]] == nil {
 				launch()
 			}
 		case a := <-finished:

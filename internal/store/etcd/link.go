@@ -37,6 +37,8 @@ type link struct {
 	cancel context.CancelFunc
 	wake   chan struct{} // Asks for a poll now.
 
+	onLead func() // It has begun to say that it leads.
+
 	socket  atomic.Pointer[net.Conn]
 	heard   atomic.Pointer[hearing]
 	doubted atomic.Bool // It was slow or reported dead, and has not answered a poll since.
@@ -52,6 +54,7 @@ type hearing struct {
 func (c *Client) connect(member cluster.Member) (*link, error) {
 	l := &link{member: member, wake: make(chan struct{}, 1)}
 	l.heard.Store(&hearing{})
+	l.onLead = func() { c.turnTo(l) }
 	var err error
 	l.conn, err = grpc.NewClient("passthrough:///"+member.Endpoint.For(ident.StoreClient).String(),
 		grpc.WithTransportCredentials(credentials.NewTLS(c.tls)),
@@ -112,9 +115,13 @@ func (l *link) poll() (settled bool, err error) {
 		}
 		return false, err
 	}
-	l.heard.Store(&hearing{alive: !answer.IsLearner, led: answer.Leader != 0, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm, asked: asked})
+	now := &hearing{alive: !answer.IsLearner, led: answer.Leader != 0, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm, asked: asked}
+	before := l.heard.Swap(now)
 	if doubted {
 		l.doubted.Store(false)
+	}
+	if now.leads && !before.leads {
+		l.onLead()
 	}
 	return !answer.IsLearner && answer.Leader != 0, nil
 }

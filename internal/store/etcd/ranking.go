@@ -21,6 +21,19 @@ func (c *Client) Avoid(name ident.NodeName) {
 	}
 }
 
+// turnTo sends the writes that wait elsewhere to a new leader. Their patience is four writes, which between sites is
+// longer than an election. A member names its new term only once it has committed in it.
+func (c *Client) turnTo(leader *link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		if heard := l.heard.Load(); l != leader && heard.leads && heard.term <= leader.heard.Load().term {
+			l.doubt()
+		}
+	}
+	c.announce()
+}
+
 // ranked returns the links, best first, and a channel that is closed when it is worth asking again.
 // The leader is best, since a follower only passes requests on to it.
 func (c *Client) ranked() ([]*link, <-chan struct{}) {

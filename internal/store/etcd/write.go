@@ -88,6 +88,9 @@ func change(op store.Op, lease int64) *pb.RequestOp {
 // write applies a batch. No transaction in it may touch a key that another writes.
 func (c *Client) write(ctx context.Context, g guard, txns []store.Txn) []store.Result {
 	defer func(start time.Time) { writeSeconds.Observe(time.Since(start).Seconds()) }(time.Now())
+	if slices.ContainsFunc(txns, func(txn store.Txn) bool { return txn.Urgent }) {
+		c.pollAll() // The leader may have been lost with the server that it fences.
+	}
 	for {
 		lease, err := c.fleetingLease(ctx, txns)
 		if err != nil {

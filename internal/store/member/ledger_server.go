@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// followRootAfter is how long the two logs may have different leaders. It outlasts a takeover's urgent writes.
+	// followRootAfter is how long the two logs may have different leaders. With eight commits more, it outlasts a takeover's urgent writes.
 	followRootAfter = 2 * time.Second
 )
 
@@ -138,7 +138,7 @@ func (r *ledgerServer) followRootsLeader(ctx context.Context) {
 		if heir != apart {
 			since, apart = time.Now(), heir
 		}
-		if heir.ID != 0 && time.Since(since) > followRootAfter && r.CaughtUp(heir.ID) {
+		if heir.ID != 0 && time.Since(since) > followRootAfter+8*r.log.pace().commit() && r.CaughtUp(heir.ID) {
 			r.transfer(ctx, heir.ID)
 			since = time.Now()
 		}

@@ -27,14 +27,11 @@
 | Records that are only in a returning disk's ledger are not merged back after a force. | A test | [A bug, fixed](bug-store-returning-ledger-loses-records.md) |
 | An import hung for 8 s while another server lost its packets of over 1,400 bytes. | Reading | No bug. An import waits until every live server uses it, and at its time limit names those that do not. |
 | A `records.db` beside a journal from another time may give part of a listing. | Reading | Not shown. SQLite cannot tell that the two do not belong together. The check at each start should find the broken pages or indexes, but queries are answered while it runs. |
+| With full archives, a waiting record that supersedes an earlier one stops every query and backup. | `TestFullArchivesListWhatTheyWouldWithRoom` | A bug, fixed. A query now leaves the file's record out and gives the waiting one. |
+| Beside a member of c33e5c9, a removal checks less. | Nothing | That release no longer runs beside this one. |
+| A removal takes a disk for hung after 1 s. | Reading | True. The limit now [follows that disk's syncs](store-timeouts.md). |
+| A crash between the root's force and the ledger's leaves the ledger's order behind. | Reading, and the table of starts | No bug. The order is meant to outlast a crash, and the ledger is forced at the next start. |
+| A merged record that was never committed supersedes a true bill. | Reading | Not shown. An owner proposes a record only once it has seen the call end, and it supersedes only that of a later owner. |
 
 The other leads of the lists have their own files: [the year 10000](bug-records-time-past-json.md), [a sender that is cut off](bug-records-cut-off-sender-keeps-role.md), [repeated commands](bug-api-repeated-command-reports-failure.md),
 [a resumed history](bug-api-history-resumed-in-snapshot.md), [a location in a trace](bug-api-trace-shows-geolocation.md) and [another tenant's music](bug-wrong-tenants-music.md).
-
-## Read in the last fixes, and not tried
-
-- With full archives, a waiting record that supersedes an earlier one may still stop every query and backup (`waiting.add`).
-- Beside a member of c33e5c9, a removal does not check that the rest can reach each other, and a member whose disk was full still waits for a dead one.
-- A removal takes a disk for hung after 1 s, so slow disks may get a good removal refused.
-- A crash between the root's force and the ledger's may leave the ledger's order behind.
-- A rescued record that was never committed may supersede a true bill.

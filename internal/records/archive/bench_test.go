@@ -60,7 +60,7 @@ func BenchmarkArchive(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if page, err := db.list(b.Context(), query); err != nil || len(page.Records) == 0 {
+				if page, err := db.list(b.Context(), query, unfiled{}); err != nil || len(page.Records) == 0 {
 					b.Fatal(page, err)
 				}
 			}

@@ -42,7 +42,14 @@ func TestFullArchivesListWhatTheyWouldWithRoom(t *testing.T) {
 		return
 	}
 	s := archivingOn(t, disk)
+	ownedSince := func(n int, since time.Duration, endsWith int) records.Record { // The earlier owner's record holds.
+		r := record(n)
+		r.Owners, r.EndedAt = []records.Owner{{Since: epoch.Add(since)}}, record(endsWith).EndedAt
+		r.Reached = []records.Reached{{Tenant: "tenant1"}}
+		return r
+	}
 	s.write(20)
+	s.end(ownedSince(200, time.Hour, 19))
 	s.awaitTrim()
 	nettest.Must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, "size=100m"))
 	repeated, between := record(4), record(100)
@@ -51,6 +58,7 @@ func TestFullArchivesListWhatTheyWouldWithRoom(t *testing.T) {
 	s.write(10)
 	s.expectAll()
 	s.end(record(3), record(25), repeated, repeated, between)
+	s.end(ownedSince(200, time.Second, 2), ownedSince(201, time.Hour, 9), ownedSince(201, time.Second, 5))
 
 	queries := []records.Query{
 		{Limit: 4}, {Limit: 4, NewestFirst: true}, {Limit: 3, Tenant: "tenant1"}, {ID: record(25).ID},
@@ -60,8 +68,8 @@ func TestFullArchivesListWhatTheyWouldWithRoom(t *testing.T) {
 	for _, query := range queries {
 		full = append(full, s.list(query))
 	}
-	if len(full[0]) != 32 || s.pending() == 0 {
-		t.Fatalf("%d of 32 records are listed, and %d wait", len(full[0]), s.pending())
+	if len(full[0]) != 34 || s.pending() == 0 {
+		t.Fatalf("%d of 34 records are listed, and %d wait", len(full[0]), s.pending())
 	}
 	nettest.Must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, "size=400m"))
 	s.awaitTrim()

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -52,8 +53,8 @@ func bounds(query records.Query) (low, high bound, _ error) {
 }
 
 // selection turns a query into one range of one index, whatever its filters and however deep its page. With reached,
-// it selects the calls of other tenants that came to the query's.
-func selection(query records.Query, reached bool) (statement string, args []any, err error) {
+// it selects the calls of other tenants that came to the query's. It leaves out the records that are replaced.
+func selection(query records.Query, reached bool, replaced ...ident.CallID) (statement string, args []any, err error) {
 	low, high, err := bounds(query)
 	if err != nil {
 		return "", nil, err
@@ -70,6 +71,13 @@ func selection(query records.Query, reached bool) (statement string, args []any,
 	if query.ID != "" {
 		index, filters, args = "", filters+" AND id = ?", append(args, query.ID)
 	}
+	if len(replaced) > 0 {
+		ids, err := json.Marshal(replaced)
+		if err != nil {
+			return "", nil, err
+		}
+		filters, args = filters+" AND id NOT IN (SELECT value FROM json_each(?))", append(args, string(ids))
+	}
 	clauses, args := " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)"+filters+" ORDER BY "+order+" LIMIT ?", append(args, pageSize(query)+1)
 	if reached {
 		return "SELECT rev, id, body FROM reached CROSS JOIN (SELECT rev, id, body FROM records) USING (id)" + clauses, args, nil
@@ -81,8 +89,8 @@ func pageSize(query records.Query) int {
 	return min(cmp.Or(max(query.Limit, 0), records.DefaultLimit), records.MaxLimit)
 }
 
-func (d *database) selected(ctx context.Context, query records.Query, reached bool) ([]row, error) {
-	statement, args, err := selection(query, reached)
+func (d *database) selected(ctx context.Context, query records.Query, reached bool, replaced ...ident.CallID) ([]row, error) {
+	statement, args, err := selection(query, reached, replaced...)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +98,7 @@ func (d *database) selected(ctx context.Context, query records.Query, reached bo
 }
 
 func (a *Archive) list(ctx context.Context, query records.Query) (records.Packed, error) {
-	var unstored []row
+	var unstored unfiled
 	db, now, err := a.collect(ctx)
 	if db != nil && errors.Is(err, errFull) {
 		unstored, err = db.waiting.selected(ctx, db, now, query)
@@ -98,17 +106,17 @@ func (a *Archive) list(ctx context.Context, query records.Query) (records.Packed
 	if err != nil {
 		return records.Packed{}, err
 	}
-	return db.list(ctx, query, unstored...)
+	return db.list(ctx, query, unstored)
 }
 
-func (d *database) list(ctx context.Context, query records.Query, unstored ...row) (page records.Packed, err error) {
+func (d *database) list(ctx context.Context, query records.Query, unstored unfiled) (page records.Packed, err error) {
 	defer d.noteDamage(&err)
-	rows, err := d.selected(ctx, query, false)
+	rows, err := d.selected(ctx, query, false, unstored.replaced...)
 	if err == nil && query.Tenant != "" {
-		rows, err = d.withReached(ctx, query, rows)
+		rows, err = d.withReached(ctx, query, rows, unstored.replaced)
 	}
 	if err == nil {
-		rows, err = merge(query, rows, unstored)
+		rows, err = merge(query, rows, unstored.rows)
 	}
 	if err != nil {
 		return page, err

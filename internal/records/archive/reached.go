@@ -24,8 +24,8 @@ func addReached(ctx context.Context, tx *sql.Tx, record *records.Record) error {
 }
 
 // withReached merges the calls that reached a tenant into those of its own.
-func (d *database) withReached(ctx context.Context, query records.Query, own []row) ([]row, error) {
-	reached, err := d.selected(ctx, query, true)
+func (d *database) withReached(ctx context.Context, query records.Query, own []row, replaced []ident.CallID) ([]row, error) {
+	reached, err := d.selected(ctx, query, true, replaced...)
 	if err != nil {
 		return nil, err
 	}

@@ -22,8 +22,15 @@ type waiting struct {
 
 type waitingRecord struct {
 	row
-	at      bound
-	tenants []string // Its own, and those that it reached.
+	at       bound
+	tenants  []string // Its own, and those that it reached.
+	replaces bool     // It supersedes another record of its call.
+}
+
+// unfiled is what the waiting records change in a query's answer.
+type unfiled struct {
+	rows     []row
+	replaced []ident.CallID // The file's records of these calls do not count.
 }
 
 func (b bound) compare(other bound) int {
@@ -37,26 +44,27 @@ func (w *waiting) forget() {
 }
 
 // selected is database.selected for the records that wait. The file must be read after it, since it may take some meanwhile.
-func (w *waiting) selected(ctx context.Context, db *database, now local, query records.Query) (rows []row, _ error) {
+func (w *waiting) selected(ctx context.Context, db *database, now local, query records.Query) (found unfiled, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	low, high, err := bounds(query)
 	if err := cmp.Or(err, w.update(ctx, db, now)); err != nil {
-		return nil, err
+		return found, err
 	}
 	ordered := slices.All(w.entries)
 	if query.NewestFirst {
 		ordered = slices.Backward(w.entries)
 	}
 	for _, e := range ordered {
-		if e.at.compare(low) > 0 && e.at.compare(high) < 0 && (query.ID == "" || query.ID == e.at.id) &&
+		if e.replaces {
+			found.replaced = append(found.replaced, e.at.id)
+		}
+		if len(found.rows) <= pageSize(query) && e.at.compare(low) > 0 && e.at.compare(high) < 0 && (query.ID == "" || query.ID == e.at.id) &&
 			(query.Tenant == "" || slices.Contains(e.tenants, query.Tenant)) {
-			if rows = append(rows, e.row); len(rows) > pageSize(query) {
-				break
-			}
+			found.rows = append(found.rows, e.row)
 		}
 	}
-	return rows, nil
+	return found, nil
 }
 
 // update keeps what it has done if ctx ends, so that the next query gets further.
@@ -92,7 +100,8 @@ func (w *waiting) add(ctx context.Context, db *database, r row) error {
 	if err != nil {
 		return err
 	}
-	switch earlier, err := w.find(ctx, db, record.ID); {
+	earlier, err := w.find(ctx, db, record.ID)
+	switch {
 	case err != nil:
 		return err
 	case earlier == nil:
@@ -100,12 +109,12 @@ func (w *waiting) add(ctx context.Context, db *database, r row) error {
 		record.ID = secondID(&record)
 		return w.add(ctx, db, row{r.Place, codec.Encode(record)})
 	case supersedes(&record, earlier):
-		return errFull // Only the file can replace a record.
+		w.entries = slices.DeleteFunc(w.entries, func(e *waitingRecord) bool { return e.at.id == record.ID })
 	default:
 		return nil
 	}
 	r.Place.ID = record.ID
-	added := &waitingRecord{r, bound{record.EndedAt.UnixMicro(), record.ID}, []string{record.Tenant}}
+	added := &waitingRecord{r, bound{record.EndedAt.UnixMicro(), record.ID}, []string{record.Tenant}, earlier != nil}
 	for _, reached := range record.Reached {
 		added.tenants = append(added.tenants, reached.Tenant)
 	}

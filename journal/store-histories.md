@@ -35,3 +35,5 @@ Only the code for running beside releases before fcf2955 went.
 - We first meant to write the new name before the force. A member that then failed to start would have overthrown the others whenever it next ran. The header only announces the name, and it counts once the log has an entry in that era.
 - The journal said that the call records of [a sole founder's image](bug-store-sole-founder-goes-back-whole.md) were merged back. They were not. Both sides used the same serials under one name, so its archive took itself for whole.
   When a sole voter's ledger is given up, every row of its archive is now merged anew (`TestRecordsThatASoleFoundersOldImageConfirmedAreMergedBack`).
+- Only a stopped member asked whether histories had parted. A model that tested the store forced one member while the others ran behind a cut, and both sides then confirmed changes for good, as with fcf2955.
+  A forced history now greets the founders too, and the side with the lower name stops and keeps its disks. Sides that have no founder or seat in common still do not meet.

@@ -49,7 +49,8 @@ func TestFullArchivesListWhatTheyWouldWithRoom(t *testing.T) {
 		return r
 	}
 	s.write(20)
-	s.end(ownedSince(200, time.Hour, 19))
+	s.end(ownedSince(20, time.Hour, 20))
+	s.written++
 	s.awaitTrim()
 	nettest.Must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, "size=100m"))
 	repeated, between := record(4), record(100)
@@ -58,7 +59,7 @@ func TestFullArchivesListWhatTheyWouldWithRoom(t *testing.T) {
 	s.write(10)
 	s.expectAll()
 	s.end(record(3), record(25), repeated, repeated, between)
-	s.end(ownedSince(200, time.Second, 2), ownedSince(201, time.Hour, 9), ownedSince(201, time.Second, 5))
+	s.end(ownedSince(20, time.Second, 2), ownedSince(201, time.Hour, 9), ownedSince(201, time.Second, 5))
 
 	queries := []records.Query{
 		{Limit: 4}, {Limit: 4, NewestFirst: true}, {Limit: 3, Tenant: "tenant1"}, {ID: record(25).ID},

@@ -61,9 +61,13 @@ func (g *greeter) run(ctx context.Context) {
 func (g *greeter) seated() (members []cluster.Member) {
 	for _, log := range g.logs {
 		if r := log.running(); r != nil {
-			for _, s := range r.seats() {
-				if s.Member.Endpoint != g.self.Endpoint {
-					members = append(members, cluster.Member{Endpoint: s.Member.Endpoint})
+			greeted := membersOf(r.seats())
+			if log.runsIn.Load().Name > 0 { // Those that a force left behind may run on, and have removed this member too.
+				greeted = append(greeted, g.founders...)
+			}
+			for _, member := range greeted {
+				if member.Endpoint != g.self.Endpoint {
+					members = append(members, cluster.Member{Endpoint: member.Endpoint})
 				}
 			}
 		}

@@ -3,6 +3,7 @@ package member_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -187,6 +188,28 @@ func TestHistoriesThatRemovedEachOtherWaitForTheOperator(t *testing.T) {
 	s.Up(1, 2)
 	s.client = s.Client(t)
 	s.expectAll()
+}
+
+func TestOfTwoPartedHistoriesThatRunOnlyTheLaterForceGoesOn(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	s := &site{Cluster: storetest.New(t, 3), t: t}
+	s.Up(1, 2, 3)
+	s.client = s.Client(t)
+	s.awaitRoles(3)
+	s.catchUp(3)
+	s.Stop(3)
+	storetest.Eventually(t, "the removal is accepted", func() bool { return s.operator().Retire(t.Context(), s.Member(3).Name) == nil })
+	s.awaitRoles(2)
+	nft(t, fmt.Sprintf(`add table ip cut; add chain ip cut in { type filter hook input priority 0; }
+		add rule ip cut in ip saddr %[1]s ip daddr != %[1]s drop; add rule ip cut in ip saddr != %[1]s ip daddr %[1]s drop`, s.Member(3).Endpoint.Addr()))
+	nettest.Must(t, member.Force(s.DataDir(3)))
+	s.Up(3)
+	nft(t, "delete table ip cut")
+	s.expectWaiting("has parted from this disk's", 1, 2)
+	s.expectAside(1, false)
+	s.AwaitVoting(3)
 }
 
 // answered is a client that notes whether it has had an answer.

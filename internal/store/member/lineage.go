@@ -120,6 +120,12 @@ func (r report) mayFollow(leader report) bool {
 	}
 }
 
+// yields reports whether a running member must stop, so that two histories that have parted do not both confirm changes.
+// It keeps its disk, so a wrong clock can only stop the wrong one until the operator has chosen.
+func (r report) yields(to report) bool {
+	return to.commits() && r.relationTo(to) == parted && to.history().Name >= r.history().Name
+}
+
 // dispute says why a member must not start beside the answers, whose histories it cannot be ranked with.
 func dispute(own report, answers []report) string {
 	all := append([]report{own}, answers...)

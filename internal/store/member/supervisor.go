@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -194,6 +195,8 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 			return errors.New(reason)
 		}
 		switch leaderless := r.leaderID() == 0; {
+		case slices.ContainsFunc(m.peers.all(), func(h hearing) bool { return time.Since(h.at) < recently && own.yields(h.report) }):
+			return errors.New("another member leads a history that was forced later")
 		case m.health.free.Load() < minFree:
 			m.wait(errDiskFull.Error())
 			resigning, cancel := context.WithTimeout(ctx, m.pace().timeout())

@@ -53,7 +53,7 @@ and 93.1 and 90.4 s with them, in alternate runs. That is 0.1 to 0.2 of a core f
 | Other audio on the same server vouches for a stop. | In the lab, 1 of 520 bills was 5.7 s short without a doubt. Its audio stopped 8.3 s after its address had been announced, which fits a router's giving up ARP. | Each address is judged alone, and a late stop needs other audio. |
 | A late BYE without a known outage should be billed only to when the trouble ended. | A server that merely doubted its reach then billed 1.5 s short, in 1 of 300 drain seeds. | The edge names the slow move instead. |
 | The request that a 200 answers bounds when it was first sent. | An heir repeats the INVITE. 5 of 3,900 seeds had too little doubt. | The last provisional response bounds it. |
-| Three copies may each be 0.4 s early or late. | A thaw and a delayed datagram passed for them, in 1 of 20,000 seeds. | They may only be late. |
+| Three copies may each be 0.4 s early or late. | A thaw and a delayed datagram passed for them, in 1 of 20,000 seeds. | Each of the two gaps must be within 0.35 s. |
 | Audio after a move shows that the connection outlived it. | Drain seed 1000130, 3.5 s long. The old code had this too. | Only a message does. |
 | An end that never paused left when its audio stopped. | It had asked to hold, in an outage. | A later request voids that witness. |
 | Only a later request does. | In silent seed 41001805 the audio stopped with the re-INVITE. The bill was 32 s short, without a doubt. | So does one at the same time. |

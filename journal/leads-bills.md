@@ -24,3 +24,15 @@ The last check, of 956 calls at 6966c96 on a crowded machine, had no record miss
 - Just after a drain, ten ends had gaps of up to 0.25 s, a PATCH had no answer in 4.5 s, and one call's record had an outcome that the checker did not expect.
 - A callee that answered in a pause has a leg without a status in its record.
 - After a kill, an audio port was used again 3.6 s after its last call.
+
+## Read later
+
+- The SDP version is no bug. A copy of an UPDATE gets the session's accepted description again, whose version a refused offer does not raise.
+- The leg without a status is as the manual has it: the heir cancelled that callee, and had no 200 of its.
+- The silent call that was billed 9.3 s and the callees' short legs both fit cases that now have [a doubt](bills-from-evidence.md). Their runs were not repeated.
+
+The others above were not tried. These are new:
+
+- When an address goes to a server that cannot hear the ends and is given up, a call takes that for an outage of 2 s, whatever its length. `silent_ms` leaves it out, which was seen once with 5 s of silence.
+- On three crowded cores, `history-silent-bye-as-store-returns-billed-short` once still billed 8 of 24 calls short, and so did its sister script for 2 of 3. That run had no trace.
+  Reading found three causes, which are mended: the router kept no third copy, a first copy that was read late made the others seem early, and a second outage did not prolong the wait.

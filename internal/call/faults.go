@@ -170,7 +170,7 @@ func (s faults) moved(e Moved) {
 		if goneToo(l.Path.Flow.Local.Addr()) {
 			s.On(l).Recovery().Interrupt(o)
 		}
-		if e.Planned && l.Path.Flow.Local.Addr() == e.IP && s.anyCutOff() { // It may be drained because ends cannot reach it.
+		if e.Planned && l.Path.Flow.Local.Addr() == e.IP && (s.anyCutOff() || s.View.Addresses[e.IP].Refusals > 0) { // It may have been given up because ends cannot reach it.
 			s.On(l).Recovery().Interrupt(s.Outage(s.Now.Add(-cutOffNoticed), s.Now))
 		}
 		anchored := l.Audio.Anchor.Addr() == e.IP

@@ -216,6 +216,8 @@ func (j *judge) answered(e *end) span {
 	switch {
 	case !e.Caller && !j.bridged(e): // One that answered too late has no call before our ACK.
 		return span{at, cmp.Or(e.confirmedAt, e.left())}
+	case j.lostCopy("SIP/2.0 200", e) && slices.ContainsFunc(j.world.moves[e.calledFrom], func(moved time.Duration) bool { return (moved - at).Abs() < billingError }):
+		return span{at, at + 2*txn.T1} // A seamless move took one copy, and the network another.
 	case j.lostCopy("SIP/2.0 200", e) || j.lostCopy("ACK", e):
 		return span{at, at + txn.T1}
 	}
@@ -324,6 +326,13 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 	for _, b := range j.world.faults.blows {
 		if trouble, found := j.troubleAt(e, b.from); found && b.to > left.from && b.from < left.to+probedWithin && (j.losesBye(e, trouble) || j.clearsIn(record, b.span)) {
 			known.to = max(known.to, left.to, b.from) // The cluster gets the same from one that hung up in that.
+		}
+	}
+	if e.party.stream != nil { // A planned move may cost it its connection too.
+		for _, at := range j.world.moves[e.party.server.Addr()] {
+			if at < left.to+probedWithin {
+				known.to = max(known.to, at)
+			}
 		}
 	}
 	return known

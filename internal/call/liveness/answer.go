@@ -55,7 +55,7 @@ func (e *Evidence) AnswerArrived(a Arrival) {
 		return
 	}
 	e.Answer = Answer{Given: a.At, Shown: a.At, Delay: max(0, e.Answer.Delay-e.Answer.Given.Sub(a.At))}
-	if a.Late || a.Stream || a.MayBeThird {
+	if a.Late || a.Stream {
 		e.Answer.late = &a
 		e.allowForDelay()
 	}
@@ -68,9 +68,6 @@ func (e *Evidence) allowForDelay() {
 		return
 	}
 	missed := a.At
-	if a.MayBeThird && a.At.Sub(e.rang) > thirdCopy {
-		missed = a.At.Add(-thirdCopy)
-	}
 	for _, l := range slices.Backward(append(slices.Clip(e.signal), lapse{Outage: a.After})) {
 		// The gaps between copies double, and the network may lose one more.
 		backOff := min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
@@ -140,7 +137,7 @@ func (e *Evidence) startInDoubt() bool {
 // start allows for a callee's first 200, or a caller's first sign, that a fault may have lost.
 func (e *Evidence) start() Moment {
 	m := Exactly(e.Start())
-	if e.Back().After(e.Answer.Given) && !e.Answer.witnessed {
+	if txn.Latest(e.Back(), e.audio.latest.since).After(e.Answer.Given) && !e.Answer.witnessed {
 		m.Earliest = e.Answer.Given
 	}
 	m.Earliest = m.Earliest.Add(-e.Answer.Delay)

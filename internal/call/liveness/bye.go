@@ -12,8 +12,8 @@ const (
 	thirdCopy, fourthCopy = 3 * txn.T1, 7 * txn.T1
 	// copySlack is how far an end's timer and the network may shift a copy, if one gap alone is to date a BYE.
 	copySlack = 50 * time.Millisecond
-	// runSlack is how late a copy may be if two gaps in a row date it, which chance hardly gives.
-	runSlack = 400 * time.Millisecond
+	// runSlack is how far a gap may be off if two gaps in a row date it, which chance hardly gives.
+	runSlack = 350 * time.Millisecond
 	// tryingTime allows for the 200 ms in which an end responds to an INVITE (RFC 3261 §17.2.1), and a round trip.
 	tryingTime = 300 * time.Millisecond
 )
@@ -112,7 +112,9 @@ func (e *Evidence) sentBy(a *Arrival) time.Time {
 	switch stalled := a.Stream && txn.Due(e.bye.stalledAt, a.At); {
 	case stalled && a.At.Sub(e.bye.stalledAt) > tryingTime:
 		return txn.Latest(e.Seen, e.tried)
-	case stalled || a.MayBeThird: // Or it came at once. The middle halves the error, and its audio may tell more.
+	case stalled: // Or it came at once. The middle halves the error.
+		return a.At.Add(-max(thirdCopy, a.At.Sub(e.Seen)) / 2)
+	case a.MayBeThird: // Likewise, and its audio may tell more.
 		return a.At.Add(-thirdCopy / 2)
 	}
 	return a.At
@@ -129,11 +131,11 @@ func (b *bye) datedByCopies() (sent time.Time) {
 	first := b.first()
 	for _, g := range tellingGaps {
 		// A copy that was dated at a thaw is taken at once, and the next may follow by any gap.
-		if b.follows(1, g.gap, copySlack) && (first.readAtOnce() || g.gap == txn.T1 && b.takenAt.Sub(first.At) >= txn.T1) {
+		if len(b.copies) > 1 && (b.gap(1)-g.gap).Abs() < copySlack && (first.readAtOnce() || g.gap == txn.T1 && b.takenAt.Sub(first.At) >= txn.T1) {
 			sent = first.At.Add(-g.age)
 		}
 	}
-	if sent.IsZero() && b.follows(1, txn.T1, runSlack) && b.follows(2, thirdCopy, runSlack) {
+	if sent.IsZero() && len(b.copies) == 3 && b.runs() {
 		sent = first.At
 	}
 	if txn.Due(b.disownedAt, sent.Add(-closeEnough)) { // The end had gone before, so the network made a copy.
@@ -142,19 +144,23 @@ func (b *bye) datedByCopies() (sent time.Time) {
 	return sent
 }
 
-// follows reports whether a copy came that long after the first, or less than the slack later.
-func (b *bye) follows(n int, gap, slack time.Duration) bool {
-	if n >= len(b.copies) {
-		return false
+// gap returns the time between a copy and the one before it.
+func (b *bye) gap(n int) time.Duration { return b.copies[n].At.Sub(b.copies[n-1].At) }
+
+// runs reports whether the copies so far are roughly as far apart as the first three.
+func (b *bye) runs() bool {
+	for n := 1; n < len(b.copies); n++ {
+		if (b.gap(n) - tellingGaps[n-1].gap).Abs() >= runSlack {
+			return false
+		}
 	}
-	late := b.copies[n].At.Sub(b.copies[0].At) - gap
-	return late > -copySlack && late < slack
+	return true
 }
 
 // lastTelling returns until when a copy may come that dates the BYE at or after the given time, or zero if none can.
 func (b *bye) lastTelling(least time.Time) (last time.Time) {
 	first := b.first()
-	mayRun := len(b.copies) == 1 || len(b.copies) == 2 && b.follows(1, txn.T1, runSlack)
+	mayRun := len(b.copies) < 3 && b.runs()
 	if mayRun && !first.At.Before(least) {
 		last = first.At.Add(thirdCopy + runSlack)
 	}

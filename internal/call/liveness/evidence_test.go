@@ -186,3 +186,40 @@ func TestDoubtSpansWhatNobodyWitnessed(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesThatACrowdedHostHasShiftedStillDateABye(t *testing.T) {
+	for _, copies := range [][3]float64{{30, 30.8, 31.5}, {30, 30.6, 31.7}, {30, 30.3, 31.3}} {
+		s := &story{Watch: &Watch{}}
+		s.CalleeAnswered(start)
+		s.outage(20, 30)
+		s.bye(copies[0], true)
+		for _, next := range copies[1:] {
+			s.Inquire(at(next), Ways{})
+			s.again(next)
+		}
+		if until := s.billedUntil(); !until.Equal(at(30)) {
+			t.Errorf("with copies at %v it is billed until %v", copies, until.Sub(start))
+		}
+	}
+}
+
+func TestCopyOfAByeIsWaitedForThroughAnotherOutage(t *testing.T) {
+	s := &story{Watch: &Watch{}}
+	s.CalleeAnswered(start)
+	s.outage(20, 30)
+	s.bye(30.1, true)
+	s.outage(30.2, 33)
+	s.Postpone(at(33))
+	if s.Inquire(at(33), Ways{}).Settled {
+		t.Error("the bill is closed before the copies are replayed")
+	}
+}
+
+func TestCallerWhoseAddressWasNotYetDrawnMayHaveHadTheAnswerAllAlong(t *testing.T) {
+	s := &story{Watch: &Watch{}}
+	s.CallerAnswered(start, false)
+	s.Report(media.Report{At: at(20), Heard: true})
+	if s.bye(34, false); s.Bill().Length()+s.Bill().Doubt() < 34*time.Second {
+		t.Errorf("it is billed %v with a doubt of %v", s.Bill().Length(), s.Bill().Doubt())
+	}
+}

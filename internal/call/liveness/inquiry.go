@@ -127,7 +127,7 @@ func (w *Watch) copyDue() time.Time {
 		return time.Time{}
 	}
 	if last := w.bye.lastTelling(least); !last.IsZero() {
-		return txn.Latest(last, w.bye.takenAt.Add(copyQueued))
+		return txn.Latest(last, txn.Latest(w.bye.takenAt, w.probes.postponedAt).Add(copyQueued))
 	}
 	return time.Time{}
 }

@@ -99,7 +99,7 @@ func (j *judge) troubles(c *call) (merged []trouble) {
 	}
 	for _, heir := range held {
 		if heir.takenFrom != 0 {
-			all = append(all, trouble{j.history.fenced[heir.takenFrom].Add(-historyLag - j.scenario.Lease.Duration()), heir.from.Add(recovery)})
+			all = append(all, trouble{j.history.fenced[heir.takenFrom].Add(-historyLag - j.scenario.Lease.Duration()), heir.from.Add(j.scenario.Network.AddressMove.Duration() + recovery)})
 		}
 	}
 	slices.SortFunc(all, func(a, b trouble) int { return cmp.Compare(a.from, b.from) })

@@ -53,13 +53,13 @@ type replaying struct {
 // which it cannot find out by asking. But only the earliest copies of a request follow one another closely.
 type firstCopy struct {
 	*peer.SIP
-	direct   bool // It came from the end, as its copies would.
-	followed bool // Another came within earlyCopies.
+	direct    bool // It came from the end, as its copies would.
+	followers int  // The copies that came within earlyCopies.
 }
 
 // late reports whether it is a BYE whose earlier copies must have been lost.
 func (c *firstCopy) late(now time.Time) bool {
-	return isBye(c.SIP) && c.Flow.Transport == sip.UDP && c.direct && !c.followed && now.Sub(c.At) > earlyCopies
+	return isBye(c.SIP) && c.Flow.Transport == sip.UDP && c.direct && c.followers == 0 && now.Sub(c.At) > earlyCopies
 }
 
 type kept struct {
@@ -88,8 +88,8 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 	}
 }
 
-// noteCopy takes a message that comes in a suspension, and reports whether to keep it. Beside each first copy that is a
-// BYE's second, by which its call may date the first.
+// noteCopy takes a message that comes in a suspension, and reports whether to keep it. Beside each first copy those are a
+// BYE's second and third, by which its call may date the first.
 func (r *Router) noteCopy(message peer.ToOwner) (keep bool) {
 	digest := sha256.Sum256(message.SIP.Text())
 	switch first := r.copies[digest]; {
@@ -97,9 +97,12 @@ func (r *Router) noteCopy(message peer.ToOwner) (keep bool) {
 		first.At, first.Late, first.Calm, first.After = message.SIP.At, message.SIP.Late, message.SIP.Calm, message.SIP.After
 		first.direct = first.direct && first.At.After(r.Outages.SuspendedAt())
 		return false
-	case first != nil && !first.followed && message.SIP.At.After(first.At):
-		first.followed = message.SIP.At.Sub(first.At) < earlyCopies
-		return first.followed && isBye(first.SIP)
+	case first != nil && first.followers < 2 && message.SIP.At.After(first.At):
+		if message.SIP.At.Sub(first.At) >= earlyCopies {
+			return false
+		}
+		first.followers++
+		return isBye(first.SIP)
 	case first != nil || len(r.copies) >= maxReplays:
 		return false
 	case r.copies == nil:

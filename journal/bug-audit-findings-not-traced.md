@@ -12,6 +12,8 @@ Every place where today's code closes a connection was then read against a backu
 There was one, the 3 s for an INVITE, and [it did reset a connection](bug-phones-stalled-backup-resets-connection.md). That is fixed, but the code of run 902 did not have that limit. The virtual clock cannot show any of this, since the simulation has no TCP and no marks.
 A guess that fits the old code is that the healthy server had adopted those two addresses 10 s before the resets, and took them for a `gap`, as in A65 and A66. Both are fixed. The journal does not say enough of the run to check that.
 
+Seed 902 was run once more after connections [became a machine](connection-as-a-machine.md), for four minutes. Its 28 faults included a new secret and a blip, and no connection broke. That does not show the cause.
+
 Four other findings of those runs have been traced. A74 and A76 are [among the calls' leads](leads-calls.md), and A69 was [an election that was undone](bug-store-election-undone-by-turns.md).
 In A78 a server that had been set aside got no work for 200 s after its link was mended. It named the trouble `starved`, and the manual's rule is that such a server waits until it gets 10 ms of a core within 100 ms. That was so, by reading; the run was not repeated.
 

@@ -44,3 +44,5 @@ One or two of 2,000 phones still reconnected, in three of seven runs.
 
 So from level 1 a holder goes on without one backup as soon as that is fenced, which saves it the second write. Distrusting every fenced backup would be simpler, but after an outage all are fenced. Since at most one is excused, and never the only one, an heir is safe with any live backup or with the newer of two fenced ones.
 The price is one case that used to be adopted: the holder and all backups but one have crashed, and that one is fenced.
+
+After that, one phone still reconnected in two of twelve runs, 17 to 20 s after the loss. No server logged a reset. We guessed at a request without a response for 10 s, and built a 100 Trying after 3.5 s (RFC 4320). One phone then reconnected in two of six runs, about 1 s after the disks had recovered. So that was not kept, and the cause is not known.

@@ -27,7 +27,7 @@ func (p placing) far(server cluster.Server) bool {
 	return cluster.AsFarBackup.Rank(p.holder, server.Place) == 0 && server.Draws(p.address)
 }
 
-// rank returns the backups, best first. Since phones wait for the slowest, a server that leaves or limps is only ever the sole one.
+// rank returns the backups, best first. Since phones wait for the slowest, a server that leaves or is set aside is only ever the sole one.
 func (p placing) rank(candidates []cluster.Server) (best []ident.Incarnation) {
 	for len(best) < backups {
 		var next cluster.Server
@@ -56,4 +56,4 @@ func (p placing) flaws(server cluster.Server, wantsFar bool) []uint64 {
 	}
 }
 
-func stays(server cluster.Server) bool { return !server.Draining && server.Standing != cluster.Limping }
+func stays(server cluster.Server) bool { return !server.Draining && !server.Standing.SetAside() }

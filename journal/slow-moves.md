@@ -45,6 +45,8 @@ The first way stays for an address that its holder cannot serve, and for a clust
 | Without the wait for a stall | 2,185 | 2,182 | |
 | With it | 2,643 and 2,640 | 548 | 60 |
 
+With all 9 servers and the default lease, but 10,000 phones and 400 calls, it passed on 11 cores in one run: 2,642 ms for the machine, 559 for the stall, 62 for the drain and 2,645 for the zone. It has not been run at its full size.
+
 With moves of 20 s, a stall of 2 s cost 2,044 ms, a drain 79 and a lost machine 23,042, and no call was lost. That run still fails: the judge allows only 5 s after a fault for re-INVITEs and doubtful bills, and a call that was answered during the move was billed only from its ACK, without a doubt.
 
 ## Wrong guesses

@@ -25,6 +25,6 @@ Three servers, 150 calls with SRTP and the lab shared three cores with 12 busy l
 
 The first three pairs stopped the server as its drain was ending and settled for only 1 s, and five of those six runs failed for calls that had not ended by then. With floating addresses the same load gave 68 ms, in one run.
 
-**What is left.** With 48 busy loops on the three cores, a drain with floating addresses lost no call but had a gap of 351 ms, in one run. That is not traced. The old holder relays for only 250 ms after a hand-over, which the owners' orders may then outlast.
+**What is left.** With 48 busy loops on the three cores, a drain with floating addresses lost no call but had a gap of 351 ms, in one run. Calls that the drain did not touch had the same gap at the same instant, so a server was probably without a core. The lost call of seed 280501 is still not traced.
 
 **Test.** `TestADrainsMovesOffAFixedAddressAreSpreadOut`. For the lost call: `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.

@@ -60,6 +60,7 @@ The two starved runs replaced healthy servers, let stale audio through and refus
 
 **The lab missed a bug**, since its neighbours are permanent. Once the ARP entries of two dead members fail, the renewals for them wait in the kernel and fill the socket's send buffer, so that none leaves for the living.
 Every survivor's lease then lapsed about once a second. The buffer now has room for 300 such queues. A socket for each peer would need no guess at a size, but a grantor would have one for each server.
+`sites-dead-members-choke-leases` had 10 lapses and 11,000 refused sends at each server before. It had none of either in three runs since. The first run with the fix had 2 lapses; its sends were not counted, and it was not traced.
 
 ## Leads
 

@@ -328,7 +328,7 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 			known.to = max(known.to, left.to, b.from) // The cluster gets the same from one that hung up in that.
 		}
 	}
-	if e.party.stream != nil { // A planned move may cost it its connection too.
+	if e.party.stream != nil && !j.world.plan.Moving { // A planned move then costs it its connection too.
 		for _, at := range j.world.moves[e.party.server.Addr()] {
 			if at < left.to+probedWithin {
 				known.to = max(known.to, at)

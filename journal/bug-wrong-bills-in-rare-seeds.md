@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** the simulation at 1048c6f2, in seeds that no fix had seen. Two of 16,000 usual ones failed, one of 3,200 harsh ones, one of 1,600 silent ones, and none of 1,600 drains.
+**Found by** the simulation at 1048c6f2, in seeds that no fix had seen. Two of 28,000 usual ones failed, two of 5,600 harsh ones, three of 2,800 silent ones, and one of 2,800 drains.
 
 | Seed | How it shows | What the end's evidence says |
 |---|---|---|
@@ -10,6 +10,9 @@
 | 5032574 | A callee's leg is 2.5 s short or more, without a doubt. | Its 200 was marked as late after two drains, but with no outage to go back to. |
 | 5032961 | A call is just over 1 s long, without a doubt. | Two later copies of its BYE came 0.49 s apart, and passed for the first two. |
 | Silent 5020124 | A call is 1.4 s longer than could be known, within its doubt. | Not read. |
+| Silent 5060243, drain 5060067 | Calls are 7 and 1.06 s shorter than could be known, within their doubts. | Not read. |
+| Silent 5050092 | A call is 2.1 s short and has a doubt, though a witness survived. | Not read. |
+| Harsh 5060441 | A call is 1.2 s long, without a doubt. | Not read. |
 
 **What was tried.** No fix. For the first, `AnswerArrived` could consult the call's own lapses even when the holder has not marked the 200.
 

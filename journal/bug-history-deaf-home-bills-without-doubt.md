@@ -4,12 +4,12 @@
 
 **Found by** a checked history in which a server stayed cut off from its phones, was restarted, and got its address back.
 
-**How it shows.** The server passes the address on after 1.5 to 3 s, by a planned move. A callee's 200 is lost meanwhile, so its leg starts with a later copy.
+**How it shows.** The server passes the address on after 1.5 to 3 s, or is fenced. A callee's 200 is lost meanwhile, so its leg starts with a later copy.
 At first six legs in one run were 1.4 to 1.7 s short, with a doubt of 0. With the server left down, none was.
 
 **Fix so far.** A call now takes the move of an address that was given up for a fault.
 
 **What is left.** In one of three later runs, four legs on UDP were 3.5 s short, with a doubt of 3.2 to 3.4 s. The other two runs had no such bill.
-The cause was not traced. Probably it is that a call takes such a fault to have lasted 2 s, whatever its length. The address would have to carry the time since which it was not served.
+The server had then held the address for 2.7 s, and was fenced. The cause was not traced. Probably the fault is dated too late, since probes count only from 1 s after an address has come.
 
 **Test.** `test/repro/history-deaf-home-bills-without-doubt`.

@@ -9,7 +9,6 @@ import (
 
 // inClouds tells a story in which addresses take 2 s to move, and one in which they take 20 s. Its call has been up for a while.
 func inClouds(t *testing.T, story func(s *stage, move time.Duration, a, b *end)) {
-	t.Parallel()
 	for _, move := range []time.Duration{2 * time.Second, 20 * time.Second} {
 		t.Run(move.String(), func(t *testing.T) {
 			tellIn(t, Plan{Move: config.Addresses{Mode: config.ModeHook}.Move()}, func(s *stage) {

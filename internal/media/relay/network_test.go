@@ -88,9 +88,15 @@ func TestAudioThatWaitedForARPIsDropped(t *testing.T) {
 	router := &netlink.Neigh{LinkIndex: w.nearLink.Attrs().Index, IP: neighbourIP.AsSlice(), HardwareAddr: w.farLink.Attrs().HardwareAddr, State: netlink.NUD_REACHABLE}
 	check(t, netlink.LinkSetARPOff(w.farLink))
 	check(t, netlink.NeighSet(relay))
-	for range 10 { // On a busy machine the relay itself may drop a packet, or the kernel give up.
+	for waited, tries := 0, 0; waited < 10; tries++ { // On a busy machine the relay itself may drop a packet, or the kernel give up.
 		a.speak()
-		time.Sleep(500 * time.Millisecond)
+		// Until the ring has heard that the neighbour is deleted, it sends to the address that it knows, and nothing waits.
+		if got, _ := b.receive(150 * time.Millisecond); got != nil && tries < 20 {
+			t.Log("a packet left at once")
+			continue
+		}
+		waited++
+		time.Sleep(350 * time.Millisecond)
 		check(t, w.near.NeighSet(router))
 		if got, _ := b.receive(100 * time.Millisecond); got != nil {
 			t.Fatal("a packet left after 0.5 s")

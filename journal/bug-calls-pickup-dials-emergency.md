@@ -15,7 +15,7 @@
 **What is left.** A pickup by `*82112` that comes after the ringing has stopped calls the service, and a call for help by those digits while 2112 rings picks that call up. Nothing that the cluster receives tells either from the other meaning. `**2112` and `112` have one meaning each.
 
 **A second reading** agrees that the two INVITEs are alike, but finds no proof that nothing could do better. `*82` is a North American code and the tenant's country is known, yet a German tenant's late `*82112` called 112. That is fixed: outside North America it is only a pickup. The clash also comes from our own choice of `*8`, and a prompt could ask the caller.
-And if the ringing call shares no codec with the phone that dials `*82911`, that phone gets 488, which serves neither meaning.
+And if the ringing call shares no codec with the phone that dials `*82911`, that phone got 488, which served neither meaning. It now reaches the service.
 
 **Test.** `TestDigitsThatMayBeAPickupOrAnEmergencyCallFollowWhatRings`, `TestOutsideNorthAmericaAPickupIsNeverAnEmergencyCall` and `test/repro/calls-pickup-dials-emergency`. `TestAPickupThatComesJustTooLateIsNoEmergencyCall`, with `-tags open`, shows what is left.
 

@@ -11,7 +11,9 @@ type Level uint8
 const (
 	// Base is that of fcf2955, and of every cluster that has not finished an upgrade since.
 	Base Level = iota
+	// One is that of 80de31e.
 	One
+	Two
 
 	// Highest is the highest that this build knows. A new cluster starts at it.
 	Highest Level = iota - 1

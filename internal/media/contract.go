@@ -52,6 +52,12 @@ type Spec struct {
 	Holds bool `cbor:"20,keyasint,omitempty"`
 	// Sending goes with SRTP. Every grant in it has been saved.
 	Sending Sending `cbor:"19,keyasint,omitzero"`
+
+	// Codecs is set wherever one of the next three is. With it, an end that has no peer and no music is sent silence.
+	Codecs Codecs `cbor:"150,keyasint,omitzero" level:"2"`
+	Prompt Prompt `cbor:"151,keyasint,omitzero" level:"2"`
+	Keys   Keys   `cbor:"152,keyasint,omitzero" level:"2"`
+	Tap    Tap    `cbor:"153,keyasint,omitzero" level:"2"`
 }
 
 // MaxAliases bounds a Spec's Aliases.
@@ -196,6 +202,15 @@ type Report struct {
 	// PayloadType is that of the last of those packets.
 	PayloadType uint8     `cbor:"21,keyasint,omitempty"`
 	Reception   Reception `cbor:"140,keyasint,omitzero" level:"1"`
+
+	// The next three are reported at once, and then every RepeatEvery until a Spec shows that the call has acted on them.
+
+	// Played is the Number of the Spec's Prompt once that has ended, else 0.
+	Played uint32 `cbor:"150,keyasint,omitempty" level:"2"`
+	// Keyed is for Keys.Take. It is nil if the Spec's Keys have all that there is.
+	Keyed *Keyed `cbor:"151,keyasint,omitempty" level:"2"`
+	// Taped is in every report while the Spec has a Tap. It is news once it is Done or has Lost some audio.
+	Taped *Taped `cbor:"152,keyasint,omitempty" level:"2"`
 }
 
 // Flowing reports whether the end's audio was still coming.
@@ -208,6 +223,8 @@ const (
 	StoppedAfter = 200 * time.Millisecond
 	// StopNoticed is the longest time from an end's last packet to the report that it has stopped.
 	StopNoticed = 700 * time.Millisecond
+	// RepeatEvery is the time between the reports of something that a call has yet to act on.
+	RepeatEvery = StopNoticed - StoppedAfter
 )
 
 // The refusals of a Relay.

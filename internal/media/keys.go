@@ -1,0 +1,69 @@
+package media
+
+// Keys has an anchor collect the end's RFC 4733 digits, and acknowledges those that the call has taken. The call stores
+// it, and starts with Keys{On: true}. An anchor keeps its last MaxPresses, so it reports again what an owner took and did not save.
+type Keys struct {
+	On bool `cbor:"1,keyasint,omitempty"`
+	// Listener names one holder's time of collecting, of whose presses Count have been taken.
+	Listener uint64 `cbor:"2,keyasint,omitempty"`
+	Count    uint32 `cbor:"3,keyasint,omitempty"`
+	// Last is the last digit taken. The next holder may hear the end of the same press.
+	Last Press `cbor:"4,keyasint,omitzero"`
+}
+
+// Gap stands among digits where some may have been lost, as in a takeover or a burst of lost packets.
+const Gap = '?'
+
+// MaxPresses bounds the presses that an anchor keeps.
+const MaxPresses = 64
+
+// Press is one press of a key, or a Gap.
+type Press struct {
+	Key byte `cbor:"1,keyasint,omitempty"` // One of 0123456789*#ABCD.
+	// SSRC and Timestamp are those of its first packet.
+	SSRC      uint32 `cbor:"2,keyasint,omitempty"`
+	Timestamp uint32 `cbor:"3,keyasint,omitempty"`
+}
+
+// Keyed has the presses that the Spec's Keys do not acknowledge.
+type Keyed struct {
+	Listener uint64 `cbor:"1,keyasint,omitempty"`
+	// Follows is the Listener in the anchor's Spec. It tells the next holder's report from a late one of the last.
+	Follows uint64 `cbor:"2,keyasint,omitempty"`
+	// First is the number of the Listener's presses before these.
+	First   uint32  `cbor:"3,keyasint,omitempty"`
+	Presses []Press `cbor:"4,keyasint,omitempty"`
+}
+
+// Take returns the digits and Gaps that are new in a report of the end's present anchor, and acknowledges them.
+// Reports may come twice, late or never. If k has changed, it must be saved with whatever the digits caused.
+func (k *Keys) Take(report *Keyed) string {
+	if !k.On || report == nil || report.Listener != k.Listener && report.Follows != k.Listener {
+		return ""
+	}
+	var keys []byte
+	add := func(key byte) {
+		if key != Gap || len(keys) == 0 || keys[len(keys)-1] != Gap {
+			keys = append(keys, key)
+		}
+	}
+	if report.Listener != k.Listener {
+		if k.Listener != 0 {
+			add(Gap)
+		}
+		k.Listener, k.Count = report.Listener, 0
+	}
+	if report.First > k.Count {
+		add(Gap)
+		k.Count = report.First
+	}
+	for _, press := range report.Presses[min(int(k.Count-report.First), len(report.Presses)):] {
+		if k.Count++; press.Key == Gap {
+			add(Gap)
+		} else if press != k.Last {
+			add(press.Key)
+			k.Last = press
+		}
+	}
+	return string(keys)
+}

@@ -6,6 +6,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
+	"stayline/internal/call/pairing"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 )
@@ -24,7 +25,15 @@ func (b bridge) Status() leg.Status {
 	return status
 }
 
-func (b bridge) Peer(l *leg.Leg) *leg.Leg { return b.s.peer(l) }
+func (b bridge) Far(l *leg.Leg) leg.Far { return b.s.far(l) }
+
+func (b bridge) Tell(l *leg.Leg, news leg.News) {
+	if peer := b.s.peer(l); peer != nil {
+		pairing.Tell(peer, news)
+	}
+}
+
+func (b bridge) Keyed(l *leg.Leg, k leg.Keypress) leg.Reply { return b.s.On(l).PassOn(k, b.s.peer(l)) }
 
 func (b bridge) Legs() []*leg.Leg { return b.s.Legs }
 

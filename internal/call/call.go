@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
+	"stayline/internal/call/pairing"
 	"stayline/internal/call/transfer"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
@@ -26,11 +27,10 @@ type call struct {
 	// Admitted is set by the first save. Nothing is sent before it.
 	Admitted bool `cbor:"3,keyasint,omitempty"`
 	// Ended says that every leg is clearing. The record is given once their bills are closed.
-	Ended   bool       `cbor:"60,keyasint,omitempty"`
-	Legs    []*leg.Leg `cbor:"5,keyasint,omitempty"`
-	LastLeg LegID      `cbor:"6,keyasint,omitempty"`
-	// Pair holds the legs that hear each other; 0 is nobody.
-	Pair     [2]LegID           `cbor:"7,keyasint"`
+	Ended    bool               `cbor:"60,keyasint,omitempty"`
+	Legs     []*leg.Leg         `cbor:"5,keyasint,omitempty"`
+	LastLeg  LegID              `cbor:"6,keyasint,omitempty"`
+	Pair     pairing.Pair       `cbor:"7,keyasint"`
 	Hunt     *dialler           `cbor:"8,keyasint,omitempty"`
 	Transfer *transfer.Transfer `cbor:"9,keyasint,omitempty"`
 	// Until is the end of the longest call that the tenant may make.
@@ -104,11 +104,14 @@ func (c *call) findLeg(match func(*leg.Leg) bool) *leg.Leg {
 }
 
 // peer returns the leg that l hears, or nil.
-func (c *call) peer(l *leg.Leg) *leg.Leg {
-	if i := slices.Index(c.Pair[:], l.ID); i >= 0 {
-		return c.leg(c.Pair[1-i])
+func (c *call) peer(l *leg.Leg) *leg.Leg { return c.Pair.Other(l, c.Legs) }
+
+// far returns what l hears.
+func (c *call) far(l *leg.Leg) leg.Far {
+	if peer := c.peer(l); peer != nil {
+		return peer.AsFar()
 	}
-	return nil
+	return leg.Far{}
 }
 
 func (c *call) legOf(m sipgo.Message) *leg.Leg {
@@ -119,8 +122,7 @@ func (c *call) Claims(m sipgo.Message) bool { return c.legOf(m) != nil }
 
 // connect has two legs hear each other.
 func (c *call) connect(a, b *leg.Leg) {
-	c.Pair, a.Session.RefusesChange, b.Session.RefusesChange = [2]LegID{a.ID, b.ID}, false, false
-	c.Emergency = c.Emergency || b.Place.Emergency
+	c.Pair, c.Emergency = pairing.Connect(a, b), c.Emergency || b.Place.Emergency
 }
 
 // takeLeg gives a leg that comes from another call its place in this one.
@@ -138,7 +140,7 @@ func (c *call) Anchors() []media.Spec {
 	specs := make([]media.Spec, 0, len(c.Legs))
 	for _, l := range c.Legs {
 		if l.Audio.Anchor.IsValid() && (l.State != leg.Clearing || l.Described()) {
-			spec := l.Spec(c.peer(l), c.Music)
+			spec := l.Spec(c.far(l), c.Music)
 			spec.Call, spec.Epoch = c.Record.ID, c.Epoch
 			if c.Transfer != nil && c.Transfer.Target == l.ID { // baresip drops a stream that follows only a few packets of another.
 				spec.Music = media.Music{}

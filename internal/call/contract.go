@@ -4,6 +4,7 @@
 // This package joins the parts, each of which owns its state and can be tested alone:
 //
 //	leg       one end: its dialog, transactions and anchor
+//	pairing   the rules between two legs
 //	liveness  what is known of an end, and its bill
 //	path      the way to an end
 //	hunt      who is rung next

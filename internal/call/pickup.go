@@ -9,6 +9,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call/leg"
+	"stayline/internal/call/pairing"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/transfer"
 	"stayline/internal/sip"
@@ -153,7 +154,7 @@ func (p *pickup) join(own, ringing *step) {
 		return
 	}
 	waiting := ringing.leg(ringing.Hunt.For)
-	if !mayShareCodec(waiting, picker) {
+	if !pairing.MayShareCodec(waiting, picker) {
 		if p.help != "" {
 			own.Emergency, own.Record.To, own.Record.Direction = true, p.help, "outbound"
 		}
@@ -169,12 +170,8 @@ func (p *pickup) join(own, ringing *step) {
 	}
 	ringing.show(picker, ringing.shownTo(picker.Party, ringing.asCaller(waiting)))
 	ringing.Hunt.close(ringing, picker)
-	picker.In.Describe(ringing.On(picker), waiting) // They share a codec.
+	picker.In.Describe(ringing.On(picker)) // They share a codec.
 	picker.In.Accept(ringing.On(picker), false)
-}
-
-func mayShareCodec(a, b *leg.Leg) bool {
-	return !a.Session.Remote.Known() || !b.Session.Remote.Known() || a.Session.Codecs().Shared(b.Session.Remote.Codecs) != nil
 }
 
 // groupsOf returns the ring groups of its own tenant through which a leg is being called, nearest first.

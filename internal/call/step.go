@@ -231,12 +231,9 @@ func (s *step) leave(l *leg.Leg) {
 	if l.State == leg.Clearing {
 		return
 	}
-	paired := slices.Index(s.Pair[:], l.ID)
+	paired := s.Pair.Remove(l)
 	if l.Contacted() {
-		s.openBill(l, s.Ended && l.State == leg.Up && paired >= 0, s.Now)
-	}
-	if paired >= 0 {
-		s.Pair[paired] = 0
+		s.openBill(l, s.Ended && l.State == leg.Up && paired, s.Now)
 	}
 	s.On(l).Leave()
 }

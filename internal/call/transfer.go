@@ -7,9 +7,9 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
+	"stayline/internal/call/pairing"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/transfer"
-	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 
@@ -146,43 +146,13 @@ func (s transfers) connectTarget() {
 	if target == nil || target.Ack.Overdue || s.inDoubt(s.Now) {
 		return
 	}
-	switch transferee := s.leg(s.Transfer.For); matchCodecs(transferee, target, s.Now) {
-	case matched:
+	switch transferee := s.leg(s.Transfer.For); pairing.MatchCodecs(transferee, target, s.Now, s.Now.Add(JoinTime)) {
+	case pairing.Matched:
 		s.made(target)
 		s.connect(transferee, target)
-	case unmatchable:
+	case pairing.Unmatchable:
 		s.failed(routing.Incompatible)
 	}
-}
-
-type match uint8
-
-const (
-	matching match = iota
-	matched
-	unmatchable
-)
-
-// matchCodecs has the transferee asked to take a codec of the target's, and then the target to take any that the
-// transferee may have. If that is one which the transferee does not use, it is asked once more. What an end has named so
-// far does not tell, since most answers name only the codec in use.
-func matchCodecs(transferee, target *leg.Leg, now time.Time) match {
-	a, b, until, result := &transferee.Session, &target.Session, now.Add(JoinTime), matched
-	if a.Remote.Known() && b.Remote.Known() && a.Codecs().Shared(b.Codecs()) == nil {
-		if !a.Try(b.Wants(), now, until) {
-			return matching
-		}
-		if b.Tried(now) == nil && !target.Ack.Waiting() { // An end whose 200 has an offer can take no other before our ACK.
-			b.Try(a.Wants().With(a.Named().With(sdp.Codecs{sdp.PCMU, sdp.PCMA}).Without(b.Wants())), now, until)
-		}
-		if b.Mismatches(b.Tried(now)) {
-			return matching
-		}
-		result = unmatchable
-	}
-	a.EndTrial()
-	b.EndTrial()
-	return result
 }
 
 // failed returns the transferee to the transferor, whose phone rings again if it has hung up.
@@ -279,12 +249,12 @@ func (s transfers) join(o transfers) {
 	}
 	target := o.peer(replaced)
 	if o.Hunt == nil { // Both calls stay as they are until audio can pass.
-		switch matchCodecs(s.leg(t.For), target, s.Now) {
-		case matching:
+		switch pairing.MatchCodecs(s.leg(t.For), target, s.Now, s.Now.Add(JoinTime)) {
+		case pairing.Matching:
 			t.Other = o.Record.ID
 			t.PutOffJoin(s.Now)
 			return
-		case unmatchable:
+		case pairing.Unmatchable:
 			s.failed(routing.Incompatible)
 			return
 		}

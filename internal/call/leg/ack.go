@@ -87,7 +87,7 @@ func (a *Ack) settle(s Side) {
 	if !a.Waiting() {
 		return
 	}
-	if peer := s.Call.Peer(s.Leg); s.State == Up && (peer == nil || !peer.Session.Remote.Known() || !s.Audio.Anchor.IsValid()) {
+	if far := s.far(); s.State == Up && (!far.Session.Remote.Known() || !s.Audio.Anchor.IsValid()) {
 		return
 	}
 	answer, ok := s.offers().answerTo(s.Session.Remote)

@@ -107,7 +107,7 @@ func (a *Audio) settle(s Side) {
 
 // countResumes follows everything else in a step that can change what the anchor does.
 func (a *Audio) countResumes(s Side) {
-	spec := s.Spec(s.Call.Peer(s.Leg), "")
+	spec := s.Spec(s.far(), "")
 	breaks := spec.Breaks()
 	if !s.Session.Remote.Direction.Mirror().Receives() {
 		breaks |= media.NotSending
@@ -186,8 +186,8 @@ func (l *Leg) listensUnbilled() bool {
 	return l.Unconfirmed() && !l.Life.Confirmed() && l.In.Interval > 2*txn.T1
 }
 
-// Spec returns what the end's anchor is to do, but for the call's id and epoch. The peer is nil if there is none.
-func (l *Leg) Spec(peer *Leg, music string) media.Spec {
+// Spec returns what the end's anchor is to do, but for the call's id and epoch.
+func (l *Leg) Spec(far Far, music string) media.Spec {
 	remote := &l.Session.Remote
 	spec := media.Spec{
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
@@ -204,13 +204,8 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	if len(codecs) > 0 {
 		spec.ClockRate = codecs[0].ClockRate()
 	}
-	if peer != nil && peer.mayCarry() {
-		if spec.Peer = peer.Audio.Anchor; peer.State == Up {
-			spec.PeerOnward = peer.Audio.spare()
-		}
-	}
-	if !spec.Mute {
-		spec.Music = l.sound(peer, music, codecs)
+	if spec.Peer, spec.PeerOnward = far.Anchor, far.Spare; !spec.Mute {
+		spec.Music = l.sound(&far, music, codecs)
 	}
 	return spec
 }

@@ -91,9 +91,6 @@ type Refreshable struct {
 
 func (in *Incoming) first() bool { return in != nil && in.Kind == Initial }
 
-// waits reports whether it is a re-INVITE with an offer that has no answer yet.
-func (in *Incoming) waits() bool { return in != nil && in.Offer.Known() }
-
 // Unanswered reports whether it is a first INVITE that has no final response.
 func (in *Incoming) Unanswered() bool { return in.first() && !in.Final() }
 
@@ -178,13 +175,13 @@ func (in *Incoming) settle(s Side) {
 }
 
 func (in *Incoming) settleFirst(s Side) {
-	peer := s.Call.Peer(s.Leg)
-	answered := peer != nil && peer.State == Up
+	far := s.far()
+	answered := far.Answered
 	if in.Provisional == AwaitingPrack && (in.Exchange.Described() || !answered) {
 		return // RFC 3262 §3.
 	}
-	news := !in.Exchange.Described() && peer != nil && (answered || !in.Exchange.Delayed())
-	if news && !in.Describe(s, peer) {
+	news := !in.Exchange.Described() && far.Source != Nothing && (answered || !in.Exchange.Delayed())
+	if news && !in.Describe(s) {
 		s.Call.End(routing.Incompatible, s.Now)
 		return
 	}
@@ -203,12 +200,12 @@ func (in *Incoming) settleFirst(s Side) {
 	}
 }
 
-// Describe makes the description for the responses to a first INVITE, and reports whether the peer's codecs allow one.
-func (in *Incoming) Describe(s Side, peer *Leg) bool {
-	o := s.offers()
+// Describe makes the description for the responses to a first INVITE, and reports whether the far end's codecs allow one.
+func (in *Incoming) Describe(s Side) bool {
+	o, far := s.offers(), s.far()
 	var d sdp.Description
 	ok := true
-	if theirs := &peer.Session; in.Exchange.Delayed() {
+	if theirs := &far.Session; in.Exchange.Delayed() {
 		codecs := theirs.Remote.Codecs.With(theirs.Local.Codecs)
 		if len(codecs) == 0 { // It picks up a call that made no offer either.
 			codecs = sdp.Common
@@ -236,7 +233,7 @@ func (in *Incoming) Accept(s Side, earlyMedia bool) {
 }
 
 func (in *Incoming) settleReinvite(s Side) {
-	switch peer := s.Call.Peer(s.Leg); {
+	switch far := s.far(); {
 	case in.Exchange.Delayed():
 		offer := s.offers().reoffer()
 		offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
@@ -246,15 +243,15 @@ func (in *Incoming) settleReinvite(s Side) {
 		s.Session.SetLocal(offer, s.Rand)
 		s.Save = true
 	case s.offers().takeOffer(in.Offer):
-	case peer.In.waits():
+	case far.waits():
 		// Each would wait for the other to be asked, which no end can be while its own re-INVITE is pending.
-		if !s.offers().takeAhead(in.Offer, peer, peer.In.Offer.Codecs) {
+		if !s.offers().takeAhead(in.Offer, far.Offered) {
 			s.Save = true
 			in.Finish(s, sipgo.StatusRequestPending)
 			return
 		}
-	case peer.Session.RefusesChange || peer.State != Up:
-		peer.Session.RefusesChange = false // It has refused only this offer's codecs.
+	case far.Session.RefusesChange || !far.Answered:
+		s.Call.Tell(s.Leg, WantsAnew) // It has refused only this offer's codecs.
 		if !s.offers().takeBehind(in.Offer) {
 			in.Finish(s, sipgo.StatusNotAcceptableHere)
 			return

@@ -16,11 +16,8 @@ const (
 	statusBadInfoPackage = 469 // RFC 6086 §11.6.
 )
 
-// informed passes DTMF on to the peer, once the call has saved that it took the request: an heir may be given that
-// again, and a digit sent twice is worse than one lost. Its answer is then Owed, and the Reply is zero. An INFO that asks for
-// anything else is refused, so that its sender does not believe it done.
+// informed gives DTMF to the call. An INFO that asks for anything else is refused, so that its sender does not believe it done.
 func (s Inbox) informed(req *sipgo.Request, server txn.Server, at time.Time) Reply {
-	peer := s.Call.Peer(s.Leg)
 	kind, _ := ContentType(&req.MessageData)
 	digits := (kind == "application/dtmf-relay" || kind == "application/dtmf") && len(req.Body()) <= maxInfo
 	switch {
@@ -33,17 +30,33 @@ func (s Inbox) informed(req *sipgo.Request, server txn.Server, at time.Time) Rep
 	case len(req.Body()) == 0: // A keep-alive.
 	case !digits:
 		return Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", "application/dtmf-relay, application/dtmf")}
-	case peer == nil || peer.RemoteTag == "":
-		return Reply{Status: sipgo.StatusInternalServerError}
-	case peer.Queue.Full():
-		return Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
 	default:
-		peer.Queue.Add(sipgo.INFO, txn.Content{Type: kind, Body: req.Body()})
-		peer.Queue[len(peer.Queue)-1].From = sender{s.LocalTag, server.Seq}
-		s.Replies.Owed, s.Save = append(s.Replies.Owed, &owed{Server: server, At: at}), true
-		return Reply{}
+		return s.Call.Keyed(s.Leg, Keypress{txn.Content{Type: kind, Body: req.Body()}, server, at})
 	}
 	return Reply{Status: sipgo.StatusOK}
+}
+
+// Keypress is an INFO with DTMF.
+type Keypress struct {
+	content txn.Content
+	server  txn.Server
+	at      time.Time
+}
+
+// PassOn queues the end's digit for another leg, which is nil if there is none. It is sent once the call has saved that it
+// took the request: an heir may be given that again, and a digit sent twice is worse than one lost. Its answer is then
+// Owed, and the Reply is zero.
+func (s Side) PassOn(k Keypress, to *Leg) Reply {
+	switch {
+	case to == nil || to.RemoteTag == "":
+		return Reply{Status: sipgo.StatusInternalServerError}
+	case to.Queue.Full():
+		return Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
+	}
+	to.Queue.Add(sipgo.INFO, k.content)
+	to.Queue[len(to.Queue)-1].From = sender{s.LocalTag, k.server.Seq}
+	s.Replies.Owed, s.Save = append(s.Replies.Owed, &owed{Server: k.server, At: k.at}), true
+	return Reply{}
 }
 
 // isOrder recognises the headers by which a phone's keys ask for recording, a client code or another service.

@@ -34,7 +34,8 @@ type rig struct {
 }
 
 func (r *rig) Status() Status  { return Status{Admitted: true, Answered: true} }
-func (r *rig) Peer(*Leg) *Leg  { return r.peer }
+func (r *rig) Far(*Leg) Far    { return r.peer.AsFar() }
+func (r *rig) Tell(*Leg, News) {}
 func (r *rig) CallerAnswered() {}
 
 func (r *rig) Departed(_ *Leg, why routing.Failure, _ time.Time) {
@@ -114,7 +115,7 @@ func TestHoldIsAnsweredByTheLegAndMutesItsAnchor(t *testing.T) {
 	r := answered(t, plain)
 	r.take("ACK", 1, "")
 	r.take("INVITE", 2, plain+"\r\na=sendonly")
-	if r.expect("SIP/2.0 200"); !r.side.Session.Holding || !r.side.Spec(r.peer, "").Mute {
+	if r.expect("SIP/2.0 200"); !r.side.Session.Holding || !r.side.Spec(r.peer.AsFar(), "").Mute {
 		t.Errorf("%+v", r.side.Session)
 	}
 }
@@ -134,7 +135,7 @@ func TestSilentEndGetsOptionsThenAReinviteAndIsThenCleared(t *testing.T) {
 }
 
 func TestFirstOfferCannotAimAudioAtTheCluster(t *testing.T) {
-	if r := answered(t, "c=IN IP4 192.0.2.1"); r.side.Spec(r.peer, "").Remote.IsValid() {
+	if r := answered(t, "c=IN IP4 192.0.2.1"); r.side.Spec(r.peer.AsFar(), "").Remote.IsValid() {
 		t.Error("audio goes to a service address")
 	}
 }

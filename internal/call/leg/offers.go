@@ -53,8 +53,8 @@ func (s offers) takeAnswer(offer sdp.Description, version uint32, answer sdp.Des
 	if fits {
 		s.setRemote(s.Session.Remote)
 		s.exchanged(&before)
-		if peer := s.Call.Peer(s.Leg); peer != nil && s.Session.Codecs().Renumbers(before.Codecs()) {
-			peer.Session.RefusesChange = false // It has not been asked for these numbers.
+		if s.Session.Codecs().Renumbers(before.Codecs()) {
+			s.Call.Tell(s.Leg, WantsAnew) // It has not been asked for these numbers.
 		}
 	}
 	return fits
@@ -71,20 +71,18 @@ func (s offers) exchanged(before *session.Session) {
 }
 
 func (s offers) answerTo(offer sdp.Description) (sdp.Description, bool) {
-	var theirs session.Peer
-	if peer := s.Call.Peer(s.Leg); peer != nil {
-		theirs = session.Peer{Codecs: peer.Session.Wants(), Ptime: peer.Session.Remote.Ptime}
-	}
-	return s.Session.Answer(s.site(), offer, theirs)
+	far := s.far()
+	return s.Session.Answer(s.site(), offer, far.wish())
 }
 
 // takeAhead answers an offer that fits none of the peer's codecs in use, with those of the given ones that it has.
 // The peer then has to follow.
-func (s offers) takeAhead(offer sdp.Description, peer *Leg, codecs sdp.Codecs) bool {
-	answer, ok := s.Session.Answer(s.site(), offer, session.Peer{Codecs: codecs, Ptime: peer.Session.Remote.Ptime})
+func (s offers) takeAhead(offer sdp.Description, codecs sdp.Codecs) bool {
+	answer, ok := s.Session.Answer(s.site(), offer, session.Peer{Codecs: codecs, Ptime: s.far().Session.Remote.Ptime})
 	if ok {
 		s.agree(offer, answer)
-		s.Session.Leads, peer.Session.Leads, peer.Session.RefusesChange = true, false, false
+		s.Session.Leads = true
+		s.Call.Tell(s.Leg, TakesLead)
 	}
 	return ok
 }
@@ -94,14 +92,14 @@ func (s offers) takeAtOnce(offer sdp.Description) bool {
 	if s.takeOffer(offer) {
 		return true
 	}
-	peer := s.Call.Peer(s.Leg)
-	return s.takeAhead(offer, peer, peer.Session.Named()) || s.takeBehind(offer)
+	far := s.far()
+	return s.takeAhead(offer, far.Session.Named()) || s.takeBehind(offer)
 }
 
 // takeBehind answers an end that has yet to follow its peer's change of codec, with the codecs that it still uses. No audio
 // is lost by that, and it is asked to follow afterwards.
 func (s offers) takeBehind(offer sdp.Description) bool {
-	if s.State != Up || s.Session.Codecs().Shared(s.Call.Peer(s.Leg).Session.Wants()) != nil {
+	if far := s.far(); s.State != Up || s.Session.Codecs().Shared(far.Session.Wants()) != nil {
 		return false
 	}
 	answer, ok := s.Session.Answer(s.site(), offer, session.Peer{Codecs: s.Session.Local.Codecs, Ptime: s.Session.Local.Ptime})
@@ -120,16 +118,16 @@ func (s offers) mustChange() bool {
 	if s.Session.Tried(s.Now) != nil {
 		return true
 	}
-	peer := s.Call.Peer(s.Leg)
-	follows := s.Session.Leads && !peer.Session.Leads && !peer.In.waits() && peer.Session.Mismatches(s.Session.Wants()) && s.Session.Codecs().Shared(s.wanted()) == nil
-	return peer.Out == nil && !follows
+	far := s.far()
+	follows := s.Session.Leads && !far.Session.Leads && !far.waits() && far.Session.Mismatches(s.Session.Wants()) && s.Session.Codecs().Shared(s.wanted()) == nil
+	return !far.Asked && !follows
 }
 
 // misnumbered reports whether the end expects a codec under a number that its peer has refused. It is then offered the
 // peer's, which most ends take for their own.
 func (s offers) misnumbered() bool {
-	own, peer := &s.Session, s.Call.Peer(s.Leg)
-	return peer != nil && peer.State == Up && peer.Session.RefusesChange && !own.RefusesChange && own.Codecs().Renumbers(peer.Session.Local.Codecs)
+	own, far := &s.Session, s.far()
+	return far.Answered && far.Session.RefusesChange && !own.RefusesChange && own.Codecs().Renumbers(far.Session.Local.Codecs)
 }
 
 // takeOffer answers an offer made in mid-call, if it can. A mere refresh changes nothing and needs no save.
@@ -143,8 +141,8 @@ func (s offers) takeOffer(offer sdp.Description) bool {
 
 func (s offers) agree(offer, answer sdp.Description) {
 	s.Save = s.Save || !offer.Equal(&s.Session.Remote) || !answer.Equal(&s.Session.Local)
-	if peer := s.Call.Peer(s.Leg); peer != nil && !slices.Equal(offer.Codecs, s.Session.Remote.Codecs) {
-		peer.Session.RefusesChange = false // What it refused is no longer what is wanted of it.
+	if !slices.Equal(offer.Codecs, s.Session.Remote.Codecs) {
+		s.Call.Tell(s.Leg, WantsAnew)
 	}
 	if s.Out.first() {
 		s.Out.Early.noteOffer(s.Leg, offer)
@@ -200,9 +198,7 @@ func (s offers) takeInvite(req *sipgo.Request, in *Incoming) {
 	}
 	s.Path.StaleContact, s.Replacement.Callback = false, "" // Our 200 has the new Contact.
 	s.refreshed(req)
-	if peer := s.Call.Peer(s.Leg); peer != nil {
-		peer.Session.RefusesChange = false
-	}
+	s.Call.Tell(s.Leg, WantsAnew)
 }
 
 func (s offers) updated(req *sipgo.Request) Reply {

@@ -32,15 +32,15 @@ func (s offers) urgent() bool {
 // wanted returns the codecs that the end must fit: those of its trial, of its peer's waiting offer, or else of that
 // peer's session.
 func (s offers) wanted() sdp.Codecs {
-	switch peer := s.Call.Peer(s.Leg); {
+	switch far := s.far(); {
 	case s.Session.Tried(s.Now) != nil:
 		return s.Session.Tried(s.Now)
-	case peer == nil || peer.State != Up || peer.Session.Tried(s.Now) != nil:
+	case !far.Answered || far.Session.Tried(s.Now) != nil:
 		return nil
-	case peer.In != nil && peer.In.Offer.Known():
-		return peer.In.Offer.Codecs
+	case far.waits():
+		return far.Offered
 	default:
-		return peer.Session.Wants()
+		return far.Session.Wants()
 	}
 }
 
@@ -185,8 +185,8 @@ func (s offers) refused() {
 
 // checkCodecs ends a call whose ends share no codec, once both have refused to change.
 func (s offers) checkCodecs() {
-	own, peer := &s.Session, s.Call.Peer(s.Leg)
-	if peer != nil && own.RefusesChange && peer.Session.RefusesChange && own.Codecs().Shared(peer.Session.Codecs()) == nil {
+	own, far := &s.Session, s.far()
+	if own.RefusesChange && far.Session.RefusesChange && own.Codecs().Shared(far.Session.Codecs()) == nil {
 		s.Call.End(routing.Incompatible, s.Now)
 	}
 }

@@ -21,8 +21,8 @@ func (a *Audio) chooseMusic(s Side) {
 
 // chooseTone is for an end that has our description while somebody is rung for it. Many play no tone of their own then.
 func (a *Audio) chooseTone(s Side) {
-	switch peer := s.Call.Peer(s.Leg); {
-	case s.Call.Status().RingsFor != s.ID || !s.Session.Local.Known() || peer != nil && peer.Session.Holding:
+	switch {
+	case s.Call.Status().RingsFor != s.ID || !s.Session.Local.Known() || s.far().Session.Holding:
 		a.Tone = media.NoTone
 	case a.Tone == media.NoTone:
 		tenant, _ := s.Directory.Tenant(s.Party.Tenant)
@@ -41,7 +41,7 @@ func toneOf(countryCode string) media.Tone {
 }
 
 // sound returns what an end that is not muted is played, given the call's music.
-func (l *Leg) sound(peer *Leg, music string, codecs sdp.Codecs) media.Music {
+func (l *Leg) sound(far *Far, music string, codecs sdp.Codecs) media.Music {
 	payloadType := uint8(media.Silence)
 	if i := slices.IndexFunc(codecs, func(c sdp.Codec) bool { return c.Type == sdp.PCMU.Type || c.Type == sdp.PCMA.Type }); i >= 0 {
 		payloadType = codecs[i].Type
@@ -49,10 +49,10 @@ func (l *Leg) sound(peer *Leg, music string, codecs sdp.Codecs) media.Music {
 	switch {
 	case l.Audio.Tone != media.NoTone && payloadType != media.Silence:
 		return media.Music{On: l.State == Up, Tone: l.Audio.Tone, PayloadType: payloadType}
-	case peer == nil && l.State != Up || peer != nil && !peer.Session.Holding:
+	case far.Source == Nothing && l.State != Up || far.Source != Nothing && !far.Session.Holding:
 		return media.Music{}
-	case peer != nil && peer.Audio.Music != nil:
-		music = *peer.Audio.Music
+	case far.Music != nil:
+		music = *far.Music
 	}
 	return media.Music{On: true, Name: music, PayloadType: payloadType}
 }

@@ -19,8 +19,11 @@ import (
 // Call is all that a leg knows of its call, and all that it can do to it.
 type Call interface {
 	Status() Status
-	// Peer returns the leg that the given one hears, or nil.
-	Peer(l *Leg) *Leg
+	// Far returns what a leg's end is connected to, and Tell gives that news of the end.
+	Far(l *Leg) Far
+	Tell(l *Leg, news News)
+	// Keyed takes a digit of the end's, and returns the reply to it; zero if that is Owed.
+	Keyed(l *Leg, k Keypress) Reply
 	Legs() []*Leg
 	AddLeg(state State, party routing.Party, way path.Path) *Leg
 	// End clears every leg. Departed is for an end that was talking, and ends the call unless that can do without it.

@@ -311,6 +311,8 @@ components:
         ring_s:
           format: int64
           type: integer
+        voicemail:
+          $ref: "#/components/schemas/Voicemail"
       required:
         - extension
         - members
@@ -455,6 +457,32 @@ components:
         - name
         - endpoint
         - role
+      type: object
+    Menu:
+      additionalProperties: false
+      properties:
+        dial_extensions:
+          type: boolean
+        extension:
+          type: string
+        greeting:
+          type: string
+        hours:
+          $ref: "#/components/schemas/Hours"
+        keys:
+          additionalProperties:
+            type: string
+          type: object
+        no_input:
+          type: string
+        retries:
+          format: int64
+          type: integer
+        timeout_s:
+          format: int64
+          type: integer
+      required:
+        - extension
       type: object
     Message:
       additionalProperties: false
@@ -898,6 +926,36 @@ components:
       required:
         - items
       type: object
+    PageTenantMenu:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/TenantMenu"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageTenantParking:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/TenantParking"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageTenantPhone:
       additionalProperties: false
       properties:
@@ -928,6 +986,24 @@ components:
       required:
         - items
       type: object
+    Parking:
+      additionalProperties: false
+      properties:
+        extension:
+          type: string
+        return_s:
+          format: int64
+          type: integer
+        slots:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - extension
+        - slots
+      type: object
     Phone:
       additionalProperties: false
       properties:
@@ -947,6 +1023,8 @@ components:
           type: string
         ha1_sha256:
           type: string
+        intercom:
+          type: boolean
         location:
           type: string
         name:
@@ -962,6 +1040,8 @@ components:
           type: integer
         srtp:
           type: boolean
+        voicemail:
+          $ref: "#/components/schemas/Voicemail"
         withhold:
           type: boolean
       required:
@@ -1490,26 +1570,46 @@ components:
         max_calls:
           format: int64
           type: integer
+        menus:
+          items:
+            $ref: "#/components/schemas/Menu"
+          type:
+            - array
+            - "null"
+        message_days:
+          format: int64
+          type: integer
         music:
           type: string
         name:
           type: string
         national_prefix:
           type: string
+        night:
+          type: boolean
         numbers:
           items:
             $ref: "#/components/schemas/Number"
           type:
             - array
             - "null"
+        parking:
+          $ref: "#/components/schemas/Parking"
         phones:
           items:
             $ref: "#/components/schemas/Phone"
           type:
             - array
             - "null"
+        prompts:
+          additionalProperties:
+            type: string
+          type: object
         require_encryption:
           type: boolean
+        storage_mb:
+          format: int64
+          type: integer
       required:
         - name
       type: object
@@ -1535,10 +1635,67 @@ components:
           type: integer
         tenant:
           type: string
+        voicemail:
+          $ref: "#/components/schemas/Voicemail"
       required:
         - tenant
         - extension
         - members
+      type: object
+    TenantMenu:
+      additionalProperties: false
+      properties:
+        dial_extensions:
+          type: boolean
+        extension:
+          type: string
+        greeting:
+          type: string
+        greeting_wav:
+          contentEncoding: base64
+          description: A WAV file in base64, which becomes the greeting.
+          type: string
+          writeOnly: true
+        hours:
+          $ref: "#/components/schemas/Hours"
+        keys:
+          additionalProperties:
+            type: string
+          type: object
+        no_input:
+          type: string
+        retries:
+          format: int64
+          type: integer
+        tenant:
+          type: string
+        timeout_s:
+          format: int64
+          type: integer
+      required:
+        - tenant
+        - extension
+      type: object
+    TenantParking:
+      additionalProperties: false
+      properties:
+        extension:
+          type: string
+        return_s:
+          format: int64
+          type: integer
+        slots:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        tenant:
+          type: string
+      required:
+        - tenant
+        - extension
+        - slots
       type: object
     TenantPhone:
       additionalProperties: false
@@ -1559,6 +1716,8 @@ components:
           type: string
         ha1_sha256:
           type: string
+        intercom:
+          type: boolean
         location:
           type: string
         name:
@@ -1576,6 +1735,8 @@ components:
           type: boolean
         tenant:
           type: string
+        voicemail:
+          $ref: "#/components/schemas/Voicemail"
         withhold:
           type: boolean
       required:
@@ -1743,6 +1904,20 @@ components:
           type: integer
       required:
         - level
+      type: object
+    Voicemail:
+      additionalProperties: false
+      properties:
+        email:
+          type: string
+        max_messages:
+          format: int64
+          type: integer
+        max_s:
+          format: int64
+          type: integer
+        pin:
+          type: string
       type: object
   securitySchemes:
     token:
@@ -2403,6 +2578,55 @@ paths:
       security:
         - token: []
       summary: Let a member that was removed join again
+  /v1/menus:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-menus
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTenantMenu"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List menus
   /v1/nodes/{name}/drain:
     post:
       description: Not for a tenant's token.
@@ -2648,6 +2872,55 @@ paths:
       security:
         - token: []
       summary: List recent times in which a server could not work and was not replaced
+  /v1/parking:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-parking
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTenantParking"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List parking
   /v1/phones:
     get:
       description: A tenant's token sees only that tenant.
@@ -3794,6 +4067,274 @@ paths:
       security:
         - token: []
       summary: Add or replace one group
+  /v1/tenants/{tenant}/menus/{name}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-menus-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one menu
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-menus-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TenantMenu"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one menu
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-menus-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one menu; null clears a field
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-menus-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TenantMenu"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one menu
+  /v1/tenants/{tenant}/parking/{name}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-parking-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one parking
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-parking-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TenantParking"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one parking
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-parking-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one parking; null clears a field
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-parking-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TenantParking"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one parking
   /v1/tenants/{tenant}/phones/{name}:
     delete:
       description: A tenant's token sees only that tenant.

@@ -41,7 +41,7 @@ func init() {
 			return client.HangUp(cmd.Context(), ident.CallID(args[0]))
 		})
 
-	list := &cobra.Command{Use: "list", Short: "List tenants, phones, groups, numbers, trunks or routes"}
+	list := &cobra.Command{Use: "list", Short: "List tenants, phones, groups, menus, parking, numbers, trunks or routes"}
 	root.AddCommand(list)
 	scoped := []string{"tenant", "q"}
 	listCommand(list, "tenants", "List tenants", "/v1/tenants", []string{"q"},
@@ -50,6 +50,10 @@ func init() {
 		"TENANT EXTENSION NAME AUTH_USER", func(p directory.TenantPhone) []any { return []any{p.Tenant, p.Extension, p.Name, p.AuthUser} })
 	listCommand(list, "groups", "List ring groups", "/v1/groups", scoped,
 		"TENANT EXTENSION MEMBERS", func(g directory.TenantGroup) []any { return []any{g.Tenant, g.Extension, g.Members} })
+	listCommand(list, "menus", "List menus and announcements", "/v1/menus", scoped,
+		"TENANT EXTENSION KEYS NO_INPUT", func(m directory.TenantMenu) []any { return []any{m.Tenant, m.Extension, len(m.Keys), m.NoInput} })
+	listCommand(list, "parking", "List parking slots", "/v1/parking", scoped,
+		"TENANT EXTENSION SLOTS", func(p directory.TenantParking) []any { return []any{p.Tenant, p.Extension, p.Slots} })
 	listCommand(list, "numbers", "List public numbers", "/v1/numbers", scoped,
 		"NUMBER TENANT DESTINATION", func(n directory.NumberRow) []any { return []any{n.Number, n.Tenant, n.Destination} })
 	listCommand(list, "trunks", "List trunks", "/v1/trunks", []string{"q"},

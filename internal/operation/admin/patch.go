@@ -40,6 +40,10 @@ func (p mergePatch) cleared() (fields []string) {
 	for field, value := range p {
 		if value == nil {
 			fields = append(fields, field)
+		} else if inner, nested := value.(mergePatch); nested {
+			for _, within := range inner.cleared() {
+				fields = append(fields, field+"."+within)
+			}
 		}
 	}
 	return fields

@@ -39,6 +39,22 @@ func provisioningRoutes(r router, s *provisioningAPI) {
 			err := cmp.Or(agree(&g.Extension, ref.Name), agree(&g.Tenant, ref.Tenant))
 			return directory.File{Tenants: []directory.Tenant{{Name: g.Tenant, Groups: []directory.Group{g.Group}}}}, err
 		}})
+	addCollection[InTenant, putInTenant[directory.TenantMenu], putInTenant[mergePatch]](r, collection[directory.TenantMenu]{s, directory.KindMenu, "menus", tenants, tenants,
+		func(ref directory.Ref, m directory.TenantMenu) (file directory.File, err error) {
+			if m.GreetingWAV != nil {
+				if m.Greeting, err = file.AddSound(m.GreetingWAV); err != nil {
+					return file, refuse(http.StatusUnprocessableEntity, "cannot use greeting_wav: %v", err)
+				}
+			}
+			err = cmp.Or(agree(&m.Extension, ref.Name), agree(&m.Tenant, ref.Tenant))
+			file.Tenants = []directory.Tenant{{Name: m.Tenant, Menus: []directory.Menu{m.Menu}}}
+			return file, err
+		}})
+	addCollection[InTenant, putInTenant[directory.TenantParking], putInTenant[mergePatch]](r, collection[directory.TenantParking]{s, directory.KindParking, "parking", tenants, tenants,
+		func(ref directory.Ref, p directory.TenantParking) (directory.File, error) {
+			err := cmp.Or(agree(&p.Extension, ref.Name), agree(&p.Tenant, ref.Tenant))
+			return directory.File{Tenants: []directory.Tenant{{Name: p.Tenant, Parking: &p.Parking}}}, err
+		}})
 	addCollection[TopLevel, putTopLevel[directory.NumberRow], putTopLevel[mergePatch]](r, collection[directory.NumberRow]{s, directory.KindNumber, "numbers", tenants, tenants,
 		func(ref directory.Ref, n directory.NumberRow) (directory.File, error) {
 			err := agree(&n.Number, ref.Name)
@@ -76,7 +92,7 @@ type TopLevel named
 
 func (l TopLevel) names() (tenant, name string) { return "", l.Name }
 
-// InTenant is how a request names a phone or a ring group.
+// InTenant is how a request names what has an extension.
 type InTenant struct {
 	Tenant string `path:"tenant"`
 	Name   string `path:"name"`
@@ -119,6 +135,9 @@ type withBody[T any] interface {
 	thing() T
 }
 
+// maxGreetingBytes has room for two minutes of a CD's quality, in base64.
+const maxGreetingBytes = 32 << 20
+
 func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any](r router, c collection[T]) {
 	path, one := "/v1/"+c.plural+"/{name}", c.kind.String()
 	if _, nested := any(*new(L)).(InTenant); nested {
@@ -128,14 +147,18 @@ func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any
 		tenant, name := l.names()
 		return directory.Ref{Kind: c.kind, Tenant: tenant, Name: name}
 	}
+	var maxBody int64
+	if c.kind == directory.KindMenu {
+		maxBody = maxGreetingBytes
+	}
 	handle(r, route{pattern: "GET /v1/" + c.plural, summary: "List " + c.plural, access: c.readers}, c.list)
 	handle(r, route{pattern: "GET " + path, summary: "Get one " + one, access: c.readers},
 		func(ctx context.Context, in *L) (T, error) { return c.get(ctx, ref(*in)) })
-	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers},
+	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers, maxBody: maxBody},
 		func(ctx context.Context, in *Put) (api.Changed, error) {
 			return c.put(ctx, ref(*in), (*in).thing(), nil, func(*directory.Snapshot) error { return nil })
 		})
-	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: c.writers},
+	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: c.writers, maxBody: maxBody},
 		func(ctx context.Context, in *Patch) (api.Changed, error) {
 			return c.patch(ctx, ref(*in), (*in).thing())
 		})
@@ -214,7 +237,7 @@ func (c collection[T]) get(ctx context.Context, ref directory.Ref) (thing T, err
 }
 
 // wrapping is the part of a problem's path that put added around the request's body.
-var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers)\.0)?`)
+var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers|menus)\.0|\.parking)?`)
 
 // put replaces the thing, unless the condition refuses the version that it would change.
 func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, cleared []string, condition func(*directory.Snapshot) error) (api.Changed, error) {
@@ -231,7 +254,7 @@ func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, clea
 			return err
 		}
 		if grantOf(ctx).Tenant != "" {
-			if err := snapshot.SelfService(file.Tenants[0]); err != nil {
+			if err := snapshot.SelfService(file.Tenants[0], file.Audio); err != nil {
 				return refuse(http.StatusForbidden, "%v", err)
 			}
 		}

@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,12 +21,12 @@ type Change struct {
 	MoveNumbers bool `json:"move_numbers,omitempty"`
 	// Restored says that File comes from a backup, and so may hold what only an earlier release accepted.
 	Restored bool `json:"restored,omitempty"`
-	// Unfinished says that more of that backup follows, which may hold what File refers to.
+	// Unfinished says that more of that backup follows, which may hold what File refers to, and name its audio.
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Phones and Numbers are rows of an import: they change only what they give.
 	Phones  []PhoneRow  `json:"phones,omitempty"`
 	Numbers []NumberRow `json:"numbers,omitempty"`
-	// Delete removes things. A tenant takes its phones, groups, numbers and routes with it.
+	// Delete removes things. A tenant takes all of its own with it.
 	Delete []Ref `json:"delete,omitempty"`
 	// Cleared names fields that File omits on purpose. They do not stay, though they otherwise would.
 	Cleared []string `json:"-"`
@@ -98,7 +99,7 @@ type Difference struct {
 // With returns the snapshot after the change. Its error is Problems.
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	rows := len(change.Phones) + len(change.Numbers)
-	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}}
+	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}}
 	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
 	e.file(change.File, change.Prune)
 	for i, row := range change.Phones {
@@ -115,16 +116,28 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		e.prune()
 	}
 	e.indexDomains()
-	e.dropUnusedAudio()
+	finished := !change.Restored || !change.Unfinished
+	if finished {
+		e.dropUnusedSounds()
+	} else {
+		for name := range change.File.Audio {
+			e.sound(place{"file.audio", alone}, name, name, change.File.Audio)
+		}
+	}
 	for key, value := range e.writes {
 		if old := s.table.Get(key); bytes.Equal(value, old) || kindNames[Kind(key[0])] != "" && codec.Same(value, old) {
 			delete(e.writes, key)
 		}
 	}
 	next := Open(s.table.With(e.writes))
-	if len(e.problems) == 0 && (!change.Restored || !change.Unfinished) {
+	if len(e.problems) == 0 && finished {
 		e.checkReferences(next)
 		e.checkCallerIDs(next)
+		for _, tenant := range slices.Sorted(maps.Keys(e.tenants)) {
+			e.checkSlots(next, tenant)
+			e.checkLoops(next, tenant)
+			e.checkSoundLimit(next, tenant)
+		}
 	}
 	if len(e.problems) > 0 {
 		return nil, Diff{}, e.problems
@@ -140,19 +153,26 @@ type place struct {
 	index int
 }
 
+// alone is the index of a thing that is in no list.
+const alone = -1
+
 func (p place) path(field string) string {
+	if p.index == alone {
+		return strings.TrimSuffix(p.list+"."+field, ".")
+	}
 	return strings.TrimSuffix(fmt.Sprintf("%s.%d.%s", p.list, p.index, field), ".")
 }
 
 // edit is a Change being applied.
 type edit struct {
-	base     *Snapshot
-	writes   map[string][]byte   // Nil deletes.
-	named    map[string]struct{} // The keys of what the change names.
-	tenants  map[string]Tenant   // Those that the change names, as they will be.
-	domains  []domainClaim
-	later    []reference
-	problems Problems
+	base       *Snapshot
+	writes     map[string][]byte   // Nil deletes.
+	named      map[string]struct{} // The keys of what the change names.
+	tenants    map[string]Tenant   // Those that the change names, as they will be.
+	featuresAt map[Ref]place
+	domains    []domainClaim
+	later      []reference
+	problems   Problems
 
 	moveNumbers, restored bool
 	cleared               []string

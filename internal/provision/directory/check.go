@@ -102,6 +102,8 @@ func (e *edit) checkTenant(at place, t Tenant) {
 	}
 	e.within(at, "max_calls", t.MaxCalls, maxCount)
 	e.within(at, "max_call_s", t.MaxCallSeconds, maxCallSeconds)
+	e.within(at, "storage_mb", t.StorageMB, maxCount)
+	e.within(at, "message_days", t.MessageDays, maxMessageDays)
 	e.checkEmergencySettings(at, t)
 	e.listed(at, "allow", len(t.Allow), 0, maxListLength)
 	for i, allowed := range t.Allow {
@@ -130,18 +132,7 @@ func (e *edit) checkPhone(at place, tenant Tenant, p Phone) {
 	for field, to := range p.destinations() {
 		e.needsDestination(at, field, tenant.Name, to)
 	}
-	e.unshared(at, Ref{KindGroup, tenant.Name, p.Extension})
-}
-
-func (e *edit) checkGroup(at place, tenant string, g Group) {
-	e.match(at, "extension", g.Extension, extension)
-	e.within(at, "ring_s", g.RingSeconds, maxRingSeconds)
-	e.listed(at, "members", len(g.Members), 1, maxGroupMembers)
-	e.checkHours(at, g.Hours)
-	for field, to := range g.destinations() {
-		e.needsDestination(at, field, tenant, to)
-	}
-	e.unshared(at, Ref{KindPhone, tenant, g.Extension})
+	e.unshared(at, Ref{KindPhone, tenant.Name, p.Extension})
 }
 
 func (e *edit) checkTrunk(at place, t Trunk) {

@@ -203,7 +203,7 @@ func TestRefusals(t *testing.T) {
 	for want, change := range map[string]Change{
 		"file.tenants.0.domain: the domain beta.example belongs": tenantChange(Tenant{Name: "new", Domain: "BETA.example"}),
 		"file.tenants.0.domain: domain is missing":               tenantChange(Tenant{Name: "new"}),
-		"file.tenants.0.music: no music":                         tenantChange(Tenant{Name: "beta", Music: "other"}),
+		"file.tenants.0.music: no sound":                         tenantChange(Tenant{Name: "beta", Music: "other"}),
 		"phones.0.password: phone 7 of acme needs":               phone(Phone{Extension: "7"}),
 		"phones.0.password: a new auth_user":                     phone(Phone{Extension: "100", AuthUser: "x"}),
 		"phones.0.password: password must be one line":           phone(Phone{Extension: "100", Password: "hush\n"}),

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/hex"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -39,7 +37,7 @@ func (e *edit) file(file File, prune bool) {
 			settings.EmergencyWebhookSecret = ""
 		}
 		e.tenant(at, settings)
-		e.music(at, settings.Music, file.Audio)
+		tenant.WithSounds(func(field, name string) string { e.sound(at, field, name, file.Audio); return name })
 		e.tenantParts(at, tenant)
 		if exists && old.Domain != settings.Domain {
 			e.keepRealms(old)
@@ -98,7 +96,7 @@ func (e *edit) lacksPlus(route Route) bool {
 }
 
 func (t Tenant) settings() Tenant {
-	t.Phones, t.Groups, t.Numbers = nil, nil, nil
+	t.Phones, t.Groups, t.Numbers, t.Menus, t.Parking = nil, nil, nil, nil, nil
 	return t
 }
 
@@ -110,15 +108,11 @@ func (e *edit) tenant(at place, tenant Tenant) {
 }
 
 func (e *edit) tenantParts(at place, tenant Tenant) {
-	phones, groups, numbers := at.path("phones"), at.path("groups"), at.path("numbers")
+	phones, numbers := at.path(phonesField), at.path(numbersField)
 	for i, phone := range tenant.Phones {
 		e.phone(place{phones, i}, e.tenants[tenant.Name], phone)
 	}
-	for i, group := range tenant.Groups {
-		at := place{groups, i}
-		e.checkGroup(at, tenant.Name, group)
-		e.put(at, Ref{KindGroup, tenant.Name, group.Extension}, codec.Encode(group))
-	}
+	tenant.eachFeature(at, e.feature)
 	for i, number := range tenant.Numbers {
 		e.number(place{numbers, i}, number.In(tenant.Name))
 	}
@@ -126,6 +120,10 @@ func (e *edit) tenantParts(at place, tenant Tenant) {
 
 func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 	e.checkPhone(at, tenant, phone)
+	if phone.Voicemail != nil {
+		old, _ := e.base.Phone(tenant.Name, phone.Extension)
+		phone.Voicemail = e.mailbox(at, phone.Voicemail, old.Voicemail)
+	}
 	switch {
 	case phone.Password != "":
 		given := phone.HA1
@@ -154,7 +152,7 @@ func (e *edit) keepCredentials(at place, tenant Tenant, phone Phone) Phone {
 	// The three are forms of one password, so none stays without the others.
 	cleared := slices.ContainsFunc(e.cleared, func(field string) bool { return field == "password" || field == "ha1" || field == "ha1_sha256" })
 	if cleared || old.HA1 == "" && old.HA1SHA256 == "" {
-		if phone.Forward == nil || phone.Forward.Always == "" {
+		if (phone.Forward == nil || phone.Forward.Always == "") && phone.Voicemail == nil {
 			e.fail(at, "password", "phone %s of %s needs a password or ha1", phone.Extension, tenant.Name)
 		}
 		return phone
@@ -218,65 +216,6 @@ func (e *edit) number(at place, number NumberRow) {
 	e.writes[Ref{kindTenantNumber, number.Tenant, number.Number}.key()] = []byte{1}
 }
 
-const (
-	audioPart = 32 << 10
-	// MaxMusicSamples is ten minutes.
-	MaxMusicSamples = 8000 * 600
-)
-
-func (e *edit) music(at place, name string, given map[string]string) {
-	first := Ref{kindAudio, name, "0000"}.key()
-	if name == "" || e.writes[first] != nil {
-		return
-	}
-	encoded, ok := given[name]
-	if !ok {
-		if e.base.table.Get(first) == nil {
-			e.fail(at, "music", "no music is called %q; name a WAV file", name)
-		}
-		return
-	}
-	audio, err := decodeMusic(name, encoded)
-	if err != nil {
-		e.fail(at, "music", "%v", err)
-		return
-	}
-	e.deleteAll(prefix(kindAudio, name))
-	for i, part := range slices.Collect(slices.Chunk(audio, audioPart)) {
-		e.writes[Ref{kindAudio, name, fmt.Sprintf("%04d", i)}.key()] = part
-	}
-}
-
-func decodeMusic(name, encoded string) ([]byte, error) {
-	audio, err := base64.StdEncoding.DecodeString(encoded)
-	if err != nil || len(audio) == 0 || len(audio) > 2*MaxMusicSamples || !text.fits(name) {
-		return nil, fmt.Errorf("audio %q must be up to ten minutes of 16-bit samples in base64", name)
-	}
-	return audio, nil
-}
-
-func (e *edit) dropUnusedAudio() {
-	unused := map[string]bool{}
-	for key := range e.base.table.Scan(prefix(kindAudio, ""), "") {
-		unused[refOf(key).Tenant] = true
-	}
-	if len(unused) == 0 {
-		return
-	}
-	for key, value := range e.base.table.Scan(prefix(KindTenant, ""), "") {
-		if _, changed := e.writes[key]; !changed {
-			tenant, _ := decode[Tenant](value)
-			delete(unused, tenant.Music)
-		}
-	}
-	for _, tenant := range e.tenants {
-		delete(unused, tenant.Music)
-	}
-	for name := range unused {
-		e.deleteAll(prefix(kindAudio, name))
-	}
-}
-
 type domainClaim struct {
 	at             place
 	tenant, domain string
@@ -316,7 +255,7 @@ func (e *edit) delete(at place, ref Ref) {
 				e.remove(number)
 			}
 		}
-		for _, kind := range []Kind{KindPhone, KindGroup, KindRoute} {
+		for _, kind := range append([]Kind{KindRoute}, extensionKinds...) {
 			e.deleteAll(prefix(kind, ref.Name))
 		}
 	}

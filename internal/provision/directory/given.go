@@ -20,13 +20,13 @@ type unread struct{}
 func (*unread) UnmarshalJSON([]byte) error          { return nil }
 func (*unread) UnmarshalYAML(func(any) error) error { return nil }
 
-// hasNoSettings reports whether the tenant is given only to hold phones, groups or numbers.
+// hasNoSettings reports whether the tenant is given only to hold its phones and other things.
 func (t Tenant) hasNoSettings() bool { return reflect.DeepEqual(t.settings(), Tenant{Name: t.Name}) }
 
 // Note marks a tenant whose settings are all given as their defaults. The mark is an empty Allow, which means the same and is kept in JSON.
 func (t *Tenant) Note(given GivenFields) {
 	for field := range given {
-		if t.hasNoSettings() && !slices.Contains([]string{"name", "phones", "groups", "numbers"}, strings.ToLower(field)) {
+		if t.hasNoSettings() && !slices.Contains([]string{"name", phonesField, groupsField, numbersField, menusField, parkingField}, strings.ToLower(field)) {
 			t.Allow = []string{}
 		}
 	}

@@ -21,8 +21,8 @@ type TenantGroup struct {
 	Group
 }
 
-// Get returns a thing as listings show it, without secrets: a Tenant, TenantPhone, TenantGroup, NumberRow,
-// Trunk, Route or Emergency.
+// Get returns a thing as listings show it, without secrets: a Tenant, TenantPhone, TenantGroup, TenantMenu, TenantParking,
+// NumberRow, Trunk, Route or Emergency.
 func (s *Snapshot) Get(ref Ref) (any, bool) {
 	if s.table.Get(ref.key()) == nil {
 		return nil, false
@@ -33,8 +33,8 @@ func (s *Snapshot) Get(ref Ref) (any, bool) {
 		return thing, true
 	case Phone:
 		return TenantPhone{ref.Tenant, thing.withoutSecrets()}, true
-	case Group:
-		return TenantGroup{ref.Tenant, thing}, true
+	case feature:
+		return thing.listed(ref.Tenant), true
 	case Trunk:
 		thing.Password = ""
 		return thing, true
@@ -44,7 +44,7 @@ func (s *Snapshot) Get(ref Ref) (any, bool) {
 }
 
 func (p Phone) withoutSecrets() Phone {
-	p.HA1, p.HA1SHA256 = "", ""
+	p.HA1, p.HA1SHA256, p.Voicemail = "", "", p.Voicemail.withoutPIN()
 	return p
 }
 
@@ -92,8 +92,6 @@ func (s *Snapshot) thing(ref Ref) (thing any) {
 		thing, _ = decode[Tenant](value)
 	case KindPhone:
 		thing, _ = decodePhone(ref.Name, value)
-	case KindGroup:
-		thing, _ = decode[Group](value)
 	case KindNumber:
 		thing, _ = decode[NumberRow](value)
 	case KindTrunk:
@@ -102,6 +100,10 @@ func (s *Snapshot) thing(ref Ref) (thing any) {
 		thing, _ = decode[Route](value)
 	case KindEmergency:
 		thing, _ = decode[Emergency](value)
+	default:
+		if read := features[ref.Kind]; read != nil {
+			thing = read(value)
+		}
 	}
 	return thing
 }
@@ -119,29 +121,23 @@ func (s *Snapshot) Export(complete bool) File {
 	file := s.exportRest(complete)
 	file.Tenants, file.Audio = slices.Collect(s.exportTenants(complete)), map[string]string{}
 	if complete {
-		for _, name := range s.musicNames() {
+		for _, name := range s.sounds("") {
 			file.Audio[name] = base64.StdEncoding.EncodeToString(s.audio(name))
 		}
 	}
 	return file
 }
 
-// musicNames lists the music that the tenants name, each once.
-func (s *Snapshot) musicNames() (names []string) {
-	for _, tenant := range collect[Tenant](s, KindTenant, "") {
-		if tenant.Music != "" {
-			names = append(names, tenant.Music)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
 // exportTenants yields the tenants of Export.
 func (s *Snapshot) exportTenants(complete bool) iter.Seq[Tenant] {
 	return func(yield func(Tenant) bool) {
 		for _, tenant := range collect[Tenant](s, KindTenant, "") {
-			tenant.Phones, tenant.Groups = collect[Phone](s, KindPhone, tenant.Name), collect[Group](s, KindGroup, tenant.Name)
+			tenant.Phones = collect[Phone](s, KindPhone, tenant.Name)
+			for _, kind := range featureKinds {
+				for _, f := range collect[feature](s, kind, tenant.Name) {
+					f.addTo(&tenant)
+				}
+			}
 			for _, number := range collect[NumberRow](s, KindNumber, tenant.Name) {
 				tenant.Numbers = append(tenant.Numbers, number.Bare())
 			}
@@ -149,6 +145,9 @@ func (s *Snapshot) exportTenants(complete bool) iter.Seq[Tenant] {
 				tenant.EmergencyWebhookSecret = ""
 				for i, phone := range tenant.Phones {
 					tenant.Phones[i] = phone.withoutSecrets()
+				}
+				for i, group := range tenant.Groups {
+					tenant.Groups[i].Voicemail = group.Voicemail.withoutPIN()
 				}
 			}
 			if !yield(tenant) {

@@ -21,7 +21,7 @@ type File struct {
 	FormerTenants map[string]time.Time `yaml:"former_tenants,omitempty" json:"former_tenants,omitempty"`
 }
 
-// Destination is an extension or ring group of the tenant ("100"), a number to dial as the tenant would
+// Destination is an extension of the tenant ("100"), a mailbox ("voicemail:100"), a number to dial as the tenant would
 // ("+15550100"), a number on a named trunk ("trunk:NAME/NUMBER"), or a SIP URI ("sip:vm@host").
 type Destination string
 
@@ -51,10 +51,19 @@ type Tenant struct {
 	EmergencyWebhook string   `yaml:"emergency_webhook,omitempty" json:"emergency_webhook,omitempty"`
 	// EmergencyWebhookSecret signs what the webhook is sent. It stays if omitted, and goes with the webhook.
 	EmergencyWebhookSecret string `yaml:"emergency_webhook_secret,omitempty" json:"emergency_webhook_secret,omitempty"`
+	// Prompts replaces spoken prompts, by name, each with a sound that is given as Music is.
+	Prompts map[string]string `yaml:"prompts,omitempty" json:"prompts,omitempty" level:"2"`
+	// Night closes everything of the tenant that has Hours.
+	Night bool `yaml:"night,omitempty" json:"night,omitempty" level:"2"`
+	// StorageMB is the Quota. MessageDays is how long a message is kept; with 0, until it is deleted.
+	StorageMB   int `yaml:"storage_mb,omitempty" json:"storage_mb,omitempty" level:"2"`
+	MessageDays int `yaml:"message_days,omitempty" json:"message_days,omitempty" level:"2"`
 
 	Phones  []Phone  `yaml:"phones,omitempty" json:"phones,omitempty"`
 	Groups  []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`
 	Numbers []Number `yaml:"numbers,omitempty" json:"numbers,omitempty"`
+	Menus   []Menu   `yaml:"menus,omitempty" json:"menus,omitempty" level:"2"`
+	Parking *Parking `yaml:"parking,omitempty" json:"parking,omitempty" level:"2"`
 }
 
 // Phone is an extension, on which several devices may register.
@@ -78,6 +87,10 @@ type Phone struct {
 	// RequireEncryption and Location are as in Tenant.
 	RequireEncryption bool   `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
 	Location          string `yaml:"location,omitempty" json:"location,omitempty"`
+	// Voicemail takes the calls that the phone does not, and for which Forward names no place.
+	Voicemail *Voicemail `yaml:"voicemail,omitempty" json:"voicemail,omitempty" level:"2"`
+	// Intercom lets colleagues make the phone answer by itself.
+	Intercom bool `yaml:"intercom,omitempty" json:"intercom,omitempty" level:"2"`
 }
 
 // Forward says where an extension's calls go in each case.
@@ -96,6 +109,8 @@ type Group struct {
 	RingSeconds int           `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
 	NoAnswer    Destination   `yaml:"no_answer,omitempty" json:"no_answer,omitempty"`
 	Hours       *Hours        `yaml:"hours,omitempty" json:"hours,omitempty"`
+	// Voicemail takes the calls that no member answers, unless NoAnswer is set.
+	Voicemail *Voicemail `yaml:"voicemail,omitempty" json:"voicemail,omitempty" level:"2"`
 }
 
 // Number is a public number, in E.164 with its plus.
@@ -149,7 +164,7 @@ type Emergency struct {
 }
 
 // Directory answers from one consistent version of the provisioning, without blocking.
-// Callers do not change what it returns. A returned Tenant has no Phones, Groups or Numbers.
+// Callers do not change what it returns. A returned Tenant has only its settings.
 type Directory interface {
 	Tenant(name string) (Tenant, bool)
 	TenantByDomain(domain string) (Tenant, bool)
@@ -158,6 +173,11 @@ type Directory interface {
 	Phone(tenant, extension string) (Phone, bool)
 	Phones(tenant string) iter.Seq[Phone]
 	Group(tenant, extension string) (Group, bool)
+	Menu(tenant, extension string) (Menu, bool)
+	Mailbox(tenant, extension string) (Voicemail, bool)
+	Parking(tenant string) (Parking, bool)
+	// Named returns what has an extension. A parking slot is in Parking alone.
+	Named(tenant, extension string) (Ref, bool)
 	Number(e164 string) (tenant string, to Destination, ok bool)
 	NumberRow(e164 string) (NumberRow, bool)
 	// Callback returns the number on which an emergency service can best call an extension back, or "".
@@ -166,8 +186,9 @@ type Directory interface {
 	Trunks() []Trunk // In order of name.
 	Route(tenant, e164 string) (Route, bool)
 	Emergency(dialled string) (Emergency, bool)
-	// Music returns a tenant's music on hold, by Tenant.Music, as 8 kHz mono samples; nil if there is none.
+	// Music returns a tenant's music, greeting or prompt as 8 kHz mono samples; nil if there is none.
 	Music(name string) []int16
+	SoundLength(name string) time.Duration
 }
 
 // AnyAddress as a trunk's address lets each call leave from the server that runs it. That saves a hop, and no one server

@@ -64,7 +64,7 @@ func TestWhatAnOfficeNeedsCannotBeTakenAway(t *testing.T) {
 		t.Errorf("an import left %+v", got)
 	}
 	selfMade := officeFile().Tenants[0]
-	if selfMade.Numbers[0].Hours.Closed = "trunk:carrier/+4930123456"; s.SelfService(selfMade) == nil {
+	if selfMade.Numbers[0].Hours.Closed = "trunk:carrier/+4930123456"; s.SelfService(selfMade, nil) == nil {
 		t.Error("a tenant may name a trunk for its closed hours")
 	}
 }
@@ -130,7 +130,7 @@ func TestATenantMayRearrangeAGroupThatHasTheOperatorsMember(t *testing.T) {
 	file := officeFile()
 	file.Tenants[0].Groups = []Group{{Extension: "200", Members: []Destination{"100", "101", "trunk:pbx/voicemail"}}}
 	s, _ := with(t, Open(nil), Change{File: file})
-	edit := func(group Group) error { return s.SelfService(Tenant{Name: "acme", Groups: []Group{group}}) }
+	edit := func(group Group) error { return s.SelfService(Tenant{Name: "acme", Groups: []Group{group}}, nil) }
 	if err := edit(Group{Extension: "200", Members: []Destination{"101", "trunk:pbx/voicemail"}}); err != nil {
 		t.Error(err)
 	}

@@ -103,13 +103,13 @@ func (t Tenant) each(at place, visit func(item)) {
 		return &to.Tenants[len(to.Tenants)-1]
 	}
 	visit(item{at, Ref{Kind: KindTenant, Name: t.Name}, t.settings(), begin})
-	phones, groups, numbers := at.path(phonesField), at.path(groupsField), at.path(numbersField)
+	phones, numbers := at.path(phonesField), at.path(numbersField)
 	for i, phone := range t.Phones {
 		visit(item{place{phones, i}, Ref{KindPhone, t.Name, phone.Extension}, phone, func(to *File) { o := in(to); o.Phones = append(o.Phones, phone) }})
 	}
-	for i, group := range t.Groups {
-		visit(item{place{groups, i}, Ref{KindGroup, t.Name, group.Extension}, group, func(to *File) { o := in(to); o.Groups = append(o.Groups, group) }})
-	}
+	t.eachFeature(at, func(at place, ref Ref, f feature) {
+		visit(item{at, ref, f, func(to *File) { f.addTo(in(to)) }})
+	})
 	for i, number := range t.Numbers {
 		visit(item{place{numbers, i}, Ref{Kind: KindNumber, Name: number.Number}, number.In(t.Name), func(to *File) { o := in(to); o.Numbers = append(o.Numbers, number) }})
 	}

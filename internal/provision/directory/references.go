@@ -22,13 +22,6 @@ func (e *edit) needs(at place, field string, target Ref) {
 	e.later = append(e.later, reference{at: at, field: field, target: target})
 }
 
-// unshared keeps a phone and a ring group from having one extension.
-func (e *edit) unshared(at place, other Ref) {
-	if key := other.key(); e.writes[key] != nil || e.base.table.Get(key) != nil {
-		e.later = append(e.later, reference{at: at, field: "extension", target: other, mustNot: true})
-	}
-}
-
 func (e *edit) needsTrunks(at place, user Kind, trunks []string) {
 	e.listed(at, "trunks", len(trunks), 1, maxGroupMembers)
 	for i, trunk := range trunks {
@@ -40,6 +33,8 @@ func (e *edit) needsDestination(at place, field, tenant string, to Destination) 
 	switch scheme, _, _ := strings.Cut(string(to), ":"); scheme {
 	case "trunk":
 		e.match(at, field, string(to), trunkTarget)
+	case mailboxScheme:
+		e.match(at, field, string(to), mailboxTarget)
 	case "sip", "sips":
 		e.match(at, field, string(to), sipTarget)
 	default:
@@ -53,25 +48,36 @@ func (e *edit) needsDestination(at place, field, tenant string, to Destination) 
 // shortestOutsideNumber tells a number that the tenant would dial from a mistyped extension.
 const shortestOutsideNumber = 7
 
-// target returns the trunk or extension without which the destination leads nowhere.
+// target returns the trunk, mailbox or extension without which the destination leads nowhere.
 func (d Destination) target(tenant string) (Ref, bool) {
 	to := string(d)
 	if rest, ok := strings.CutPrefix(to, "trunk:"); ok {
 		name, _, _ := strings.Cut(rest, "/")
 		return Ref{Kind: KindTrunk, Name: name}, true
 	}
+	if extension, is := d.Mailbox(); is {
+		return Ref{kindMailbox, tenant, extension}, true
+	}
 	outside := strings.Contains(to, ":") || e164.fits(to) || len(to) >= shortestOutsideNumber && dialled.fits(to)
 	return Ref{KindPhone, tenant, to}, !outside
 }
 
-// leads reports whether a reference finds something. A ring group or an emergency number stands for a phone.
+// leads reports whether a reference finds something. Any extension or an emergency number stands for a phone.
 func (s *Snapshot) leads(target Ref) bool {
 	return s.has(target) || target.Kind == KindPhone && s.get(KindEmergency, "", target.Name) != nil
 }
 
 // has is leads without the emergency numbers.
 func (s *Snapshot) has(target Ref) bool {
-	return s.table.Get(target.key()) != nil || target.Kind == KindPhone && s.get(KindGroup, target.Tenant, target.Name) != nil
+	switch target.Kind {
+	case KindPhone:
+		_, found := s.Named(target.Tenant, target.Name)
+		return found
+	case kindMailbox:
+		_, found := s.Mailbox(target.Tenant, target.Name)
+		return found
+	}
+	return s.holds(target)
 }
 
 func (e *edit) checkReferences(next *Snapshot) {
@@ -79,6 +85,8 @@ func (e *edit) checkReferences(next *Snapshot) {
 		switch {
 		case r.mustNot && next.table.Get(r.target.key()) != nil:
 			e.fail(r.at, r.field, "extension %s is taken by %s", r.target.Name, r.target)
+		case r.target.Kind == kindMailbox && !next.leads(r.target):
+			e.fail(r.at, r.field, "there is no %s; give that phone or group `voicemail`, or correct the name", r.target)
 		case !r.mustNot && !next.leads(r.target):
 			e.fail(r.at, r.field, "there is no %s; provision it first, or correct the name", r.target)
 		case next.misuse(r.user, r.tenant, r.target) != "":
@@ -88,10 +96,10 @@ func (e *edit) checkReferences(next *Snapshot) {
 	if len(e.problems) > 0 {
 		return
 	}
-	// Only deletions, and a change in whom a trunk serves, can break what the change does not name. "" stands for all tenants.
+	// Only deletions, those of mailboxes too, and a change in whom a trunk serves, can break what the change does not name. "" stands for all tenants.
 	affected := map[string]bool{}
 	for key, value := range e.writes {
-		if kind := Kind(key[0]); value == nil && (kind == KindPhone || kind == KindGroup || kind == KindTrunk || kind == KindEmergency) {
+		if kind := Kind(key[0]); value == nil && (slices.Contains(extensionKinds, kind) || kind == KindTrunk || kind == KindEmergency) || e.closesMailbox(next, key) {
 			affected[refOf(key).Tenant] = true
 		}
 	}
@@ -123,10 +131,11 @@ func (e *edit) checkReferences(next *Snapshot) {
 // the extension that it led to before.
 func (s *Snapshot) references(tenant string, before *Snapshot) iter.Seq2[Ref, Ref] {
 	return func(yield func(Ref, Ref) bool) {
-		for _, things := range []iter.Seq2[Ref, any]{
-			s.things(KindTenant, tenant), s.phonesWithSettings(tenant),
-			s.things(KindGroup, tenant), s.things(KindNumber, tenant), s.things(KindRoute, tenant), s.things(KindEmergency, tenant),
-		} {
+		for _, kind := range slices.Concat([]Kind{KindTenant}, extensionKinds, []Kind{KindNumber, KindRoute, KindEmergency}) {
+			things := s.things(kind, tenant)
+			if kind == KindPhone {
+				things = s.phonesWithSettings(tenant)
+			}
 			for ref, thing := range things {
 				for _, target := range before.needsOf(ref.Tenant, thing) {
 					if !yield(ref, target) {
@@ -162,7 +171,7 @@ func (s *Snapshot) needsOf(tenant string, thing any) (targets []Ref) {
 		}
 	case Phone:
 		destinations = thing.destinations()
-	case Group:
+	case feature:
 		destinations = thing.destinations()
 	case NumberRow:
 		tenant, destinations = thing.Tenant, thing.destinations()

@@ -58,7 +58,9 @@ func (r *Rehearsal) Finish(rest File) (*Snapshot, error) {
 func (r *Rehearsal) apply(part File, _ bool) error {
 	part.Audio = map[string]string{}
 	for _, tenant := range part.Tenants {
-		part.Audio[tenant.Music] = silence
+		for _, name := range tenant.Sounds() {
+			part.Audio[name] = silence
+		}
 	}
 	next, diff, err := r.snapshot.With(Change{File: part, Restored: true, Unfinished: true})
 	if err != nil {

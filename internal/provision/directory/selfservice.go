@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -17,9 +19,9 @@ func (s *Snapshot) Owner(ref Ref) string {
 	return ref.Tenant
 }
 
-// SelfService refuses phones, groups and numbers that a tenant must not give itself: a number or caller ID that
+// SelfService refuses what a tenant must not give itself: a number, caller ID or sound that
 // is not its own, and a new destination that names a trunk or a host, and so avoids the operator's routes.
-func (s *Snapshot) SelfService(t Tenant) error {
+func (s *Snapshot) SelfService(t Tenant, audio map[string]string) error {
 	for _, phone := range t.Phones {
 		old, _ := s.Phone(t.Name, phone.Extension)
 		for _, id := range [][2]string{{phone.CallerID, old.CallerID}, {phone.EmergencyCallerID, old.EmergencyCallerID}} {
@@ -31,11 +33,17 @@ func (s *Snapshot) SelfService(t Tenant) error {
 			return err
 		}
 	}
-	for _, group := range t.Groups {
-		old, _ := s.Group(t.Name, group.Extension)
-		if err := onlyDialled(group.destinations(), old.destinations()); err != nil {
-			return err
+	var refusal error
+	t.eachFeature(place{}, func(_ place, ref Ref, f feature) {
+		refusal = cmp.Or(refusal, onlyDialled(f.destinations(), s.thing(ref).(feature).destinations()))
+	})
+	for _, name := range t.Sounds() {
+		if _, uploaded := audio[name]; !uploaded && !slices.Contains(s.sounds(t.Name), name) {
+			refusal = fmt.Errorf("%s is not one of the tenant's sounds", name)
 		}
+	}
+	if refusal != nil {
+		return refusal
 	}
 	for _, number := range t.Numbers {
 		old, _ := s.NumberRow(number.Number)
@@ -61,7 +69,8 @@ func onlyDialled(wanted, old map[string]Destination) error {
 	}
 	for field, to := range wanted {
 		kept := use{strings.TrimRight(field, "0123456789"), to}
-		if had[kept]--; had[kept] < 0 && strings.Contains(string(to), ":") {
+		_, isMailbox := to.Mailbox()
+		if had[kept]--; had[kept] < 0 && !isMailbox && strings.Contains(string(to), ":") {
 			return fmt.Errorf("only the operator can point to %s", to)
 		}
 	}

@@ -87,7 +87,7 @@ func (s *Snapshot) Phone(tenant, extension string) (Phone, bool) {
 		return last.Phone, true
 	}
 	phone, found := decodePhone(extension, s.get(KindPhone, tenant, extension))
-	if found && phone.Forward == nil { // Callers may change what a phone points to.
+	if found && phone.Forward == nil && phone.Voicemail == nil { // Callers may change what a phone points to.
 		slot.Store(&askedPhone{tenant, phone})
 	}
 	return phone, found

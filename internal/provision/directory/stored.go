@@ -23,18 +23,21 @@ const (
 	KindTrunk     Kind = 'k'
 	KindRoute     Kind = 'r'
 	KindEmergency Kind = 'e'
+	KindMenu      Kind = 'm'
+	KindParking   Kind = 'l'
 )
 
 const (
 	kindDomain       Kind = 'd' // Domain to tenant.
 	kindTenantNumber Kind = 'o' // A tenant's numbers.
 	kindDeleted      Kind = 'x' // When a tenant of that name was last deleted.
+	kindMailbox      Kind = 'v' // Only in references. It is stored in its phone or group.
 	kindAudio        Kind = 'a' // Its "tenant" is the music's name, and its name the number of a part.
 )
 
 var kindNames = map[Kind]string{
 	KindTenant: "tenant", KindPhone: "phone", KindGroup: "group", KindNumber: "number",
-	KindTrunk: "trunk", KindRoute: "route", KindEmergency: "emergency",
+	KindTrunk: "trunk", KindRoute: "route", KindEmergency: "emergency", KindMenu: "menu", KindParking: "parking",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -53,7 +56,7 @@ func (k *Kind) UnmarshalText(text []byte) error {
 	return fmt.Errorf("%q is not a kind of provisioned thing", text)
 }
 
-// Ref names one provisioned thing. Tenant is set for phones, groups and a tenant's own routes.
+// Ref names one provisioned thing. Tenant is set for what has an extension, and a tenant's own routes.
 type Ref struct {
 	Kind   Kind   `json:"kind"`
 	Tenant string `json:"tenant,omitempty"`
@@ -61,6 +64,9 @@ type Ref struct {
 }
 
 func (r Ref) String() string {
+	if r.Kind == kindMailbox {
+		return fmt.Sprintf("mailbox %s of %s", r.Name, r.Tenant)
+	}
 	if r.Tenant == "" {
 		return fmt.Sprintf("%s %s", r.Kind, r.Name)
 	}

@@ -18,6 +18,8 @@ const (
 	phonesField  = "phones"
 	groupsField  = "groups"
 	numbersField = "numbers"
+	menusField   = "menus"
+	parkingField = "parking"
 
 	writeBytes = 64 << 10
 )
@@ -41,7 +43,9 @@ func (w *FileWriter) Audio(name, encoded string) error {
 func (w *FileWriter) Tenant(t Tenant) error {
 	w.file.next(tenantsField, "[", "]")
 	tenant := object{output: w.file.output}
-	tenant.fieldsOf(t.settings())
+	rest := t
+	rest.Phones, rest.Groups, rest.Numbers = nil, nil, nil
+	tenant.fieldsOf(rest)
 	writeList(&tenant, phonesField, t.Phones)
 	writeList(&tenant, groupsField, t.Groups)
 	writeList(&tenant, numbersField, t.Numbers)
@@ -133,7 +137,7 @@ func writeList[T any](o *object, field string, items []T) {
 func (s *Snapshot) WriteExport(to io.Writer, complete bool, shown func(Tenant) Tenant) error {
 	w := NewFileWriter(to)
 	if complete {
-		for _, name := range s.musicNames() {
+		for _, name := range s.sounds("") {
 			if err := w.Audio(name, base64.StdEncoding.EncodeToString(s.audio(name))); err != nil {
 				return err
 			}

@@ -22,9 +22,12 @@ func WriteYAML(out io.Writer, file directory.File) error {
 	for _, tenant := range file.Tenants {
 		phones, numbers := tenant.Phones, tenant.Numbers
 		tenant.Phones, tenant.Numbers = nil, nil
-		if !namesNoFile(tenant.Music, file) {
-			tenant.Music = namedMusic + tenant.Music
-		}
+		tenant = tenant.WithSounds(func(_, name string) string {
+			if namesNoFile(name, file) {
+				return name
+			}
+			return namedSound + name
+		})
 		w.write("  ", []directory.Tenant{tenant})
 		writeList(w, "phones", phones)
 		writeList(w, "numbers", numbers)

@@ -2,8 +2,6 @@
 package source
 
 import (
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -11,13 +9,11 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
 	"stayline/internal/base/sheet"
 	"stayline/internal/base/yamlfile"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
-	"stayline/internal/provision/wav"
 )
 
 // Source is a file that has been read.
@@ -52,21 +48,24 @@ func YAML(path string) (*Source, error) {
 		return nil, err
 	}
 	names := map[string]string{} // By WAV file.
-	for i := range file.Tenants {
-		music := &file.Tenants[i].Music
-		if namesNoFile(*music, file) {
-			continue
-		}
-		if name, named := strings.CutPrefix(*music, namedMusic); named {
-			*music = name
-			continue
-		}
-		if names[*music] == "" {
-			if names[*music], err = addMusic(&file, filepath.Dir(path), *music); err != nil {
-				return nil, text.At(fmt.Sprintf("tenants.%d.music", i), fmt.Sprintf("cannot use %s: %v", *music, err))
+	for i, tenant := range file.Tenants {
+		file.Tenants[i] = tenant.WithSounds(func(field, sound string) string {
+			if namesNoFile(sound, file) || err != nil {
+				return sound
 			}
-		}
-		*music = names[*music]
+			if name, named := strings.CutPrefix(sound, namedSound); named {
+				return name
+			}
+			if names[sound] == "" {
+				if names[sound], err = addSound(&file, filepath.Dir(path), sound); err != nil {
+					err = text.At(fmt.Sprintf("tenants.%d.%s", i, field), fmt.Sprintf("cannot use %s: %v", sound, err))
+				}
+			}
+			return names[sound]
+		})
+	}
+	if err != nil {
+		return nil, err
 	}
 	return &Source{Change: directory.Change{File: file}, at: func(place, message string) error {
 		if inFile, ok := strings.CutPrefix(place, "file."); ok {
@@ -76,20 +75,16 @@ func YAML(path string) (*Source, error) {
 	}}, nil
 }
 
-// storedMusic starts the name of music that the cluster has. The name follows from the audio, so that
-// applying the same file again changes nothing.
-const storedMusic = "stored:"
+// namedSound stands before any name but a directory.StoredSound that the cluster has, since that would pass for a WAV file's.
+const namedSound = "named:"
 
-// namedMusic stands before any other name that the cluster has, since that would pass for a WAV file's.
-const namedMusic = "named:"
-
-// namesNoFile reports whether a tenant's music is the same in a YAML file as in the cluster.
-func namesNoFile(music string, file directory.File) bool {
-	_, given := file.Audio[music]
-	return given || music == "" || strings.HasPrefix(music, storedMusic)
+// namesNoFile reports whether a sound's name is the same in a YAML file as in the cluster.
+func namesNoFile(sound string, file directory.File) bool {
+	_, given := file.Audio[sound]
+	return given || strings.HasPrefix(sound, directory.StoredSound)
 }
 
-func addMusic(file *directory.File, folder, path string) (name string, err error) {
+func addSound(file *directory.File, folder, path string) (name string, err error) {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(folder, path)
 	}
@@ -97,17 +92,7 @@ func addMusic(file *directory.File, folder, path string) (name string, err error
 	if err != nil {
 		return "", err
 	}
-	audio, err := wav.Decode(content, directory.MaxMusicSamples/8000*time.Second)
-	if err != nil {
-		return "", err
-	}
-	sum := sha256.Sum256(audio)
-	name = fmt.Sprintf("%s%x", storedMusic, sum[:12])
-	if file.Audio == nil {
-		file.Audio = map[string]string{}
-	}
-	file.Audio[name] = base64.StdEncoding.EncodeToString(audio)
-	return name, nil
+	return file.AddSound(content)
 }
 
 // Phones reads what `stayline import phones` takes.

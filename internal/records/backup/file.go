@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -113,8 +112,6 @@ type contents struct {
 	header
 	rest    directory.File
 	tenants int
-	// players has the names of the tenants that play each piece of music.
-	players map[string][]string
 }
 
 // read passes a file's music and tenants to a receiver, and then its records to each.
@@ -133,14 +130,13 @@ func read(path string, to directory.Receiver, each func(records.Record) error) (
 	}
 	lines, pieces := json.NewDecoder(unpacked), map[string]bool{}
 	var stopped error
-	head.players = map[string][]string{}
+	var names []string
 	noting := receiver{func(name, encoded string) error {
 		pieces[name], stopped = true, to.Audio(name, encoded)
 		return stopped
 	}, func(tenant directory.Tenant) error {
-		if head.tenants++; tenant.Music != "" {
-			head.players[tenant.Music] = append(head.players[tenant.Music], tenant.Name)
-		}
+		head.tenants++
+		names = append(names, tenant.Sounds()...)
 		stopped = to.Tenant(tenant)
 		return stopped
 	}}
@@ -148,7 +144,6 @@ func read(path string, to directory.Receiver, each func(records.Record) error) (
 		head.rest, err = directory.ReadFile(lines, noting)
 		return err
 	}})
-	names := slices.Sorted(maps.Keys(head.players))
 	switch missing := slices.IndexFunc(names, func(name string) bool { return !pieces[name] }); {
 	case stopped != nil:
 		return head, stopped

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync"
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
@@ -35,7 +36,7 @@ func Restore(ctx context.Context, client *api.Client, path string, recordsOnly b
 		return l.Summary, err
 	}
 	skipping := receiver{func(string, string) error { return ctx.Err() }, func(directory.Tenant) error { return ctx.Err() }}
-	loading := skipping
+	loading, provision := skipping, func() error { return nil }
 	if recordsOnly {
 		saved, err := read(path, skipping, func(records.Record) error { return ctx.Err() })
 		if err == nil {
@@ -48,15 +49,24 @@ func Restore(ctx context.Context, client *api.Client, path string, recordsOnly b
 	} else {
 		saved, wanted, err := rehearse(ctx, path)
 		if err == nil {
-			err = l.provision(ctx, saved.header, wanted)
+			err = l.expectEmpty(ctx, saved.header, wanted)
 		}
 		if err != nil {
 			return Summary{}, err
 		}
 		l.CompleteUntil, l.Tenants = saved.CompleteUntil, saved.tenants
-		loading.audio = func(name, encoded string) error { return l.addMusic(ctx, wanted, saved.players[name], name, encoded) }
+		loading.audio = func(name, encoded string) error { return l.addSound(ctx, name, encoded) }
+		provision = sync.OnceValue(func() error { return l.provision(ctx, wanted) })
 	}
-	_, err := read(path, loading, func(record records.Record) error { return l.addRecord(ctx, record) })
+	_, err := read(path, loading, func(record records.Record) error {
+		if err := provision(); err != nil {
+			return err
+		}
+		return l.addRecord(ctx, record)
+	})
+	if err == nil {
+		err = provision()
+	}
 	if err == nil {
 		err = l.flush(ctx)
 	}
@@ -80,14 +90,14 @@ func rehearse(ctx context.Context, path string) (contents, *directory.Snapshot, 
 	return saved, wanted, nil
 }
 
-// loader sends music and records in requests of bounded size.
+// loader sends sounds and records in requests of bounded size.
 type loader struct {
 	Summary
 	client   *api.Client
 	progress func(records int)
 
 	// These wait for the next flush.
-	music   directory.File
+	sounds  map[string]string
 	records []json.RawMessage
 	bytes   int
 }
@@ -101,8 +111,8 @@ func (l *loader) admit(ctx context.Context, head header) (api.Identity, error) {
 	return identity, err
 }
 
-// provision loads all but the music, which follows.
-func (l *loader) provision(ctx context.Context, head header, wanted *directory.Snapshot) error {
+// expectEmpty refuses a cluster into which the backup must not be loaded.
+func (l *loader) expectEmpty(ctx context.Context, head header, wanted *directory.Snapshot) error {
 	identity, err := l.admit(ctx, head)
 	if err != nil {
 		return err
@@ -121,21 +131,25 @@ func (l *loader) provision(ctx context.Context, head header, wanted *directory.S
 	if err != nil {
 		return err
 	}
-	return present.load(partBytes, func(change directory.Change) error {
+	return present.refusal()
+}
+
+// provision loads all that may name the sounds, which have been added.
+func (l *loader) provision(ctx context.Context, wanted *directory.Snapshot) error {
+	if err := l.flush(ctx); err != nil {
+		return err
+	}
+	return load(wanted, partBytes, func(change directory.Change) error {
 		_, err := l.client.Change(ctx, change)
 		return err
 	})
 }
 
-func (l *loader) addMusic(ctx context.Context, wanted *directory.Snapshot, players []string, name, encoded string) error {
-	for _, player := range players {
-		tenant, _ := wanted.Tenant(player)
-		l.music.Tenants = append(l.music.Tenants, tenant)
+func (l *loader) addSound(ctx context.Context, name, encoded string) error {
+	if l.sounds == nil {
+		l.sounds = map[string]string{}
 	}
-	if l.music.Audio == nil {
-		l.music.Audio = map[string]string{}
-	}
-	l.music.Audio[name] = encoded
+	l.sounds[name] = encoded
 	return l.added(ctx, len(encoded))
 }
 
@@ -157,13 +171,13 @@ func (l *loader) added(ctx context.Context, bytes int) error {
 }
 
 func (l *loader) flush(ctx context.Context) (err error) {
-	if len(l.music.Tenants) > 0 {
-		_, err = l.client.Change(ctx, directory.Change{File: l.music})
+	if len(l.sounds) > 0 {
+		_, err = l.client.Change(ctx, directory.Change{File: directory.File{Audio: l.sounds}, Restored: true, Unfinished: true})
 	}
 	if err == nil && len(l.records) > 0 {
 		err = l.client.Do(ctx, api.Request{Method: http.MethodPost, Path: "/v1/records", Body: l.records}, nil)
 	}
-	l.music, l.records, l.bytes = directory.File{}, nil, 0
+	l.sounds, l.records, l.bytes = nil, nil, 0
 	return err
 }
 

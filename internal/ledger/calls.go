@@ -95,11 +95,22 @@ func (saved *Saved) code(c *coder) {
 }
 
 func (save *Save) apply(s *State, by ident.Incarnation) Saved {
+	if refusal := save.check(s, by); refusal != 0 {
+		return Saved{Refusal: refusal}
+	}
+	return save.write(s, by)
+}
+
+func (save *Save) check(s *State, by ident.Incarnation) Refusal {
 	for i := range save.Writes {
 		if refusal := s.check(&save.Writes[i], by); refusal != 0 {
-			return Saved{Refusal: refusal}
+			return refusal
 		}
 	}
+	return 0
+}
+
+func (save *Save) write(s *State, by ident.Incarnation) Saved {
 	saved := Saved{Serial: s.next(), Counts: make([][]int, len(save.Writes))}
 	for i := range save.Writes {
 		s.write(&save.Writes[i], by, saved.Serial)
@@ -140,6 +151,7 @@ func (s *State) write(w *Write, by ident.Incarnation, serial ident.Serial) {
 	}
 	if w.End {
 		s.ended.add(call.ID, s.seconds)
+		s.endHolds(w.ID)
 		call = nil
 	}
 	s.replace(w.ID, was, call)

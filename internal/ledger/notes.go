@@ -8,7 +8,7 @@ import (
 	"stayline/internal/base/ident"
 )
 
-// Note is a small value that the ledger keeps without reading it: a subscription, or the state of a mailbox.
+// Note is a small value that the ledger keeps without reading it: a subscription, a hold or a message.
 type Note struct {
 	Key   string
 	Value []byte
@@ -73,12 +73,21 @@ func (p *PutNote) apply(s *State, _ ident.Incarnation) Noted {
 			return Noted{Superseded: true}
 		}
 	}
-	if len(p.Note.Value) == 0 {
-		s.notes.Delete(p.Note.Key)
-	} else {
-		s.notes.Set(p.Note.Key, p.Note.Value)
-	}
+	s.putNote(p.Note.Key, p.Note.Value)
 	return Noted{}
+}
+
+func (s *State) note(key string) []byte {
+	value, _ := s.notes.Get(key)
+	return value
+}
+
+func (s *State) putNote(key string, value []byte) {
+	if len(value) == 0 {
+		s.notes.Delete(key)
+	} else {
+		s.notes.Set(key, value)
+	}
 }
 
 // ListNotes asks for up to Limit of the notes whose keys begin with Prefix, in order from the key From.

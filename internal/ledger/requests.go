@@ -44,12 +44,14 @@ var (
 		command[AddRecords, Added](), command[Trim, Done](), command[GiveUp, Done](),
 		early(command[Import, Done]()), early(command[Open, Done]()),
 		command[PutNote, Noted](), early(command[Raise, Done]()),
+		command[Commit, Committed](),
 	}
 	queries = []kind{
 		query[FindCall, Head](), query[GetCall, CallPage](), query[FindTakers, Takers](), query[ListShare, Share](), query[ListCalls, CallPage](),
 		query[GetPhone, Phone](), query[ListPhones, PhonePage](), query[ListNotices, Notices](),
 		query[ListChanges, Changes](), query[FindOldest, Oldest](), query[Count, Census](), early(query[GetStatus, Status]()),
 		query[ListNotes, NotePage](), query[GetBacklog, Backlog](),
+		query[FindNotes, FoundNotes](),
 	}
 	tags = tagsOf(commands, queries)
 )

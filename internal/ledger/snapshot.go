@@ -186,6 +186,7 @@ func (s *State) Restore(snapshot io.Reader) error {
 		more = len(part) > 0
 	}
 	readNotes(&in, next.notes)
+	next.indexHolders()
 	if in.err != nil {
 		return fmt.Errorf("the ledger's snapshot: %w", in.err)
 	}

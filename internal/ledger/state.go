@@ -1,5 +1,5 @@
 // Package ledger holds what changes with every call: the calls, the ids of those that have ended, the counts behind
-// limits, the bindings, and the records until they are archived.
+// limits, the bindings, the notes, and the records until they are archived.
 //
 // State is plain data that each member keeps in memory. It changes only by typed commands, and the same commands in the
 // same order give the same State and the same answers, so the simulation runs it as it is. Package store/replica puts
@@ -46,6 +46,8 @@ type State struct {
 	uses   map[string]int
 	takers map[ident.CallID]set[ident.CallID]
 	paths  btree.Set[string]
+	// holders spares a call that has made no transaction a search of the notes.
+	holders set[ident.CallID]
 }
 
 var _ replica.Machine = (*State)(nil)
@@ -57,6 +59,7 @@ func New() *State {
 	return &State{
 		writers: map[ident.Incarnation]*writer{}, addresses: map[netip.Addr]*address{}, notes: new(btree.Map[string, []byte]),
 		owned: map[ident.Incarnation]map[netip.Addr]set[ident.CallID]{}, uses: map[string]int{}, takers: map[ident.CallID]set[ident.CallID]{},
+		holders: set[ident.CallID]{},
 	}
 }
 

@@ -33,6 +33,11 @@ func (in *incarnation) ledgerSession() *ledger.Session {
 
 func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done func([]byte, error)) {
 	commands := ledger.Commands(batch)
+	for i, command := range commands { // Faults and judges take a commit for the save that it is.
+		if commit, is := command.(*ledger.Commit); is {
+			commands[i] = &commit.Save
+		}
+	}
 	forCall := slices.ContainsFunc(commands, func(command any) bool {
 		_, saves := command.(*ledger.Save)
 		_, claims := command.(*ledger.Claim)

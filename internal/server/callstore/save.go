@@ -10,6 +10,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )
@@ -28,6 +29,8 @@ type Write struct {
 	Done    bool            // Nothing is kept of the call but its id, against a repeated INVITE.
 	Count   bool            // Asks for Saved.Counts.
 	Insist  bool            // An admission is tried again too, and may use the ledger's reserve.
+	// Txn is committed in the same step, if there is one. It needs level 2, and a Number.
+	Txn *notes.Txn
 }
 
 // Saved is the outcome of one Write.
@@ -36,6 +39,7 @@ type Saved struct {
 	Owned   cluster.Owned // As stored, with its serial.
 	// Counts has the calls in the whole cluster, this one included, of each limited scope that it uses.
 	Counts map[call.Scope]int
+	Result notes.Result // Of the write's Txn.
 }
 
 // Save applies all the writes or none. An admission may fail. Any other write is tried until the ledger answers, which it
@@ -46,18 +50,21 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 		s.refuse(writes[0].Owned.ID, done)
 		return
 	}
-	command, saves := &ledger.Save{Writes: make([]ledger.Write, len(writes))}, make([]Saved, len(writes))
+	command, saves := &ledger.Commit{Save: ledger.Save{Writes: make([]ledger.Write, len(writes))}, Txns: txnsOf(writes)}, make([]Saved, len(writes))
 	for i, w := range writes {
 		w.Owned.Serial, w.Owned.Seen = w.Was.serial, s.env.View.Rev
-		command.Writes[i], saves[i] = s.prepare(w)
+		command.Save.Writes[i], saves[i] = s.prepare(w)
 	}
-	s.send(command, insist, func(answer ledger.Saved, err error) {
+	s.send(command, insist, func(answer ledger.Committed, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		for i := range saves {
-			saves[i].complete(writes[i], command.Writes[i], answer.Serial, answer.Counts[i])
+			saves[i].complete(writes[i], command.Save.Writes[i], answer.Saved.Serial, answer.Saved.Counts[i])
+		}
+		for i, result := range answer.Results {
+			saves[i].Result = result
 		}
 		done(saves, nil)
 	})
@@ -74,20 +81,20 @@ func (s *Store) refuse(id ident.CallID, done func([]Saved, error)) {
 	})
 }
 
-func (s *Store) send(command *ledger.Save, insist bool, done func(ledger.Saved, error)) {
-	ledger.Submit(s.ledger, ledger.Usual, command, via(s.env.Loop.Post, func(answer ledger.Saved, err error) {
+func (s *Store) send(command *ledger.Commit, insist bool, done func(ledger.Committed, error)) {
+	s.submit(command, func(answer ledger.Committed, err error) {
 		switch {
 		case err != nil && insist:
 			s.env.Loop.After(saveRetry, func() { s.send(command, true, done) })
 			return
 		case err != nil:
-		case answer.Refusal == ledger.Taken:
+		case answer.Saved.Refusal == ledger.Taken:
 			err = ErrTaken
-		case answer.Refusal == ledger.Full:
+		case answer.Saved.Refusal == ledger.Full:
 			err = store.ErrBusy
 		}
 		done(answer, err)
-	}))
+	})
 }
 
 func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {

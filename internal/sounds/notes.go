@@ -1,0 +1,83 @@
+package sounds
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/ledger/notes"
+)
+
+// The ledger's notes about sound.
+const (
+	// DraftPrefix and an ID make the key of a draft. Its value says what the recording is for.
+	DraftPrefix = "sound/draft/"
+	// FilePrefix and a file's name make the key of a note that keeps the file. Its value is the key of the note that uses it.
+	FilePrefix = "sound/file/"
+	// ChangesKey counts the changes to those notes, so that a member need not read them to know that there were none.
+	ChangesKey = "sound/changes"
+	// UnavailableKey exists while the store is full or does not answer. No draft is begun then.
+	UnavailableKey = "sound/unavailable"
+)
+
+// DraftKey returns the key of a recording's draft.
+func DraftKey(id ID) string { return DraftPrefix + id.String() }
+
+// Begin adds a draft to a transaction.
+func Begin(txn *notes.Txn, id ID, purpose []byte) {
+	txn.If = append(txn.If, notes.Absent(UnavailableKey))
+	txn.Put = append(txn.Put, notes.Note{Key: DraftKey(id), Value: purpose})
+}
+
+// Discard makes a transaction end a draft, and fail if there is none.
+func Discard(txn *notes.Txn, id ID) {
+	txn.If = append(txn.If, notes.Present(DraftKey(id)))
+	txn.Put = append(txn.Put, notes.Note{Key: DraftKey(id)})
+}
+
+// Keep makes a transaction name a file in place of its draft, for the note with the given key.
+func Keep(txn *notes.Txn, file File, user string) {
+	Discard(txn, file.ID)
+	change(txn, file, []byte(user))
+}
+
+// Forget makes a transaction give up a file.
+func Forget(txn *notes.Txn, file File) { change(txn, file, nil) }
+
+func change(txn *notes.Txn, file File, user []byte) {
+	txn.Put = append(txn.Put, notes.Note{Key: FilePrefix + file.Name(), Value: user})
+	txn.Add = append(txn.Add, notes.Addend{Key: ChangesKey, N: 1})
+}
+
+// Name says all of a file, so that two seals of one recording never overwrite each other, and any copy can be checked.
+func (f File) Name() string { return fmt.Sprintf("%s-%d-%s.wav", f.ID, f.Samples, f.Sum) }
+
+const idPattern = `^([0-9a-f]{24})-(0|[1-9][0-9]{0,8})`
+
+var (
+	idForm   = regexp.MustCompile(idPattern + `$`)
+	nameForm = regexp.MustCompile(idPattern + `-(0|[1-9][0-9]{0,8})-([0-9a-f]{32})\.wav$`)
+)
+
+// ParseID undoes ID.String.
+func ParseID(text string) (ID, bool) { return idOf(idForm.FindStringSubmatch(text)) }
+
+// ParseName undoes File.Name.
+func ParseName(name string) (File, bool) {
+	parts := nameForm.FindStringSubmatch(name)
+	id, ok := idOf(parts)
+	if !ok {
+		return File{}, false
+	}
+	samples, _ := strconv.Atoi(parts[3]) // The pattern has checked it.
+	return File{id, samples, parts[4]}, true
+}
+
+func idOf(parts []string) (ID, bool) {
+	if parts == nil {
+		return ID{}, false
+	}
+	take, _ := strconv.Atoi(parts[2]) // The pattern has checked it.
+	return ID{ident.CallID(parts[1]), uint32(take)}, true
+}

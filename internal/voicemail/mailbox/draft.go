@@ -1,0 +1,63 @@
+package mailbox
+
+import (
+	"time"
+
+	"stayline/internal/ledger/notes"
+	"stayline/internal/sounds"
+)
+
+// MailPrefix and a recording make the key of a Mail.
+const MailPrefix = "mail/"
+
+// Draft is a recording for a mailbox that has begun.
+type Draft struct {
+	Box Box       `cbor:"1,keyasint" level:"2"`
+	ID  sounds.ID `cbor:"2,keyasint" level:"2"`
+	At  time.Time `cbor:"3,keyasint" level:"2"`
+	// Greeting says that it is no message. If its call ends before State.SetGreeting, it is discarded.
+	Greeting bool   `cbor:"4,keyasint,omitempty" level:"2"`
+	From     string `cbor:"5,keyasint,omitempty" level:"2"`
+	FromName string `cbor:"6,keyasint,omitempty" level:"2"`
+}
+
+// ReadDraft reads a note under sounds.DraftPrefix.
+func ReadDraft(note notes.Note) *Draft { return decode[Draft](note.Value) }
+
+// Begin must be done before the first chunk is recorded. It fails if the store for sound is unavailable. For a message it
+// also fails if the mailbox is full or the tenant's messages take quota bytes. One that has begun is never refused.
+func (d Draft) Begin(quota int64) (txn notes.Txn) {
+	if !d.Greeting {
+		txn.If = []notes.Condition{
+			{Key: d.Box.key(totalPart), Test: notes.Below, N: MaxMessages},
+			{Key: UsedKey(d.Box.Tenant), Test: notes.Below, N: quota},
+		}
+	}
+	sounds.Begin(&txn, d.ID, encode(&d))
+	return txn
+}
+
+// UsedKey returns the key of the count of bytes that a tenant's messages take.
+func UsedKey(tenant notes.Tenant) string { return tenant.Key(usedKey) }
+
+// Discard gives the recording up.
+func (d Draft) Discard() (txn notes.Txn) {
+	sounds.Discard(&txn, d.ID)
+	return txn
+}
+
+// Deliver makes the sealed recording a new message, lights the lamp and asks for its e-mail. It fails only if the draft
+// has been delivered or discarded.
+func (d Draft) Deliver(file sounds.File) notes.Txn {
+	m := Message{Box: d.Box, File: file, At: d.At, From: d.From, FromName: d.FromName}
+	txn := m.Add()
+	txn.Put = append(txn.Put, notes.Note{Key: m.mailKey(), Value: encode(&Mail{Message: m.Key()})})
+	return txn
+}
+
+// Mail says that a message is still to be sent by e-mail, if its mailbox has an address.
+type Mail struct {
+	Message string    `cbor:"1,keyasint" level:"2"` // Its key.
+	Tries   int       `cbor:"2,keyasint,omitempty" level:"2"`
+	Due     time.Time `cbor:"3,keyasint,omitzero" level:"2"`
+}

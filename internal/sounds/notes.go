@@ -51,13 +51,13 @@ func change(txn *notes.Txn, file File, user []byte) {
 }
 
 // Name says all of a file, so that two seals of one recording never overwrite each other, and any copy can be checked.
-func (f File) Name() string { return fmt.Sprintf("%s-%d-%s.wav", f.ID, f.Samples, f.Sum) }
+func (f File) Name() string { return fmt.Sprintf("%s-%d-%s.ulaw", f.ID, f.Samples, f.Sum) }
 
 const idPattern = `^([0-9a-f]{24})-(0|[1-9][0-9]{0,8})`
 
 var (
 	idForm   = regexp.MustCompile(idPattern + `$`)
-	nameForm = regexp.MustCompile(idPattern + `-(0|[1-9][0-9]{0,8})-([0-9a-f]{32})\.wav$`)
+	nameForm = regexp.MustCompile(idPattern + `-(0|[1-9][0-9]{0,8})-([0-9a-f]{32})\.ulaw$`)
 )
 
 // ParseID undoes ID.String.

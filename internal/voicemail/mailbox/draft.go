@@ -25,11 +25,11 @@ type Draft struct {
 func ReadDraft(note notes.Note) *Draft { return decode[Draft](note.Value) }
 
 // Begin must be done before the first chunk is recorded. It fails if the store for sound is unavailable. For a message it
-// also fails if the mailbox is full or the tenant's messages take quota bytes. One that has begun is never refused.
-func (d Draft) Begin(quota int64) (txn notes.Txn) {
+// also fails if the mailbox has room messages, or the tenant's sound takes quota bytes. One that has begun is never refused.
+func (d Draft) Begin(room int, quota int64) (txn notes.Txn) {
 	if !d.Greeting {
 		txn.If = []notes.Condition{
-			{Key: d.Box.key(totalPart), Test: notes.Below, N: MaxMessages},
+			{Key: d.Box.key(totalPart), Test: notes.Below, N: int64(room)},
 			{Key: UsedKey(d.Box.Tenant), Test: notes.Below, N: quota},
 		}
 	}
@@ -37,7 +37,7 @@ func (d Draft) Begin(quota int64) (txn notes.Txn) {
 	return txn
 }
 
-// UsedKey returns the key of the count of bytes that a tenant's messages take.
+// UsedKey returns the key of the count of bytes that a tenant's messages and greetings take.
 func UsedKey(tenant notes.Tenant) string { return tenant.Key(usedKey) }
 
 // Discard gives the recording up.

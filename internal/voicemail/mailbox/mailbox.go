@@ -14,12 +14,9 @@ import (
 	"stayline/internal/sounds"
 )
 
-// MaxMessages is how many one mailbox holds.
-const MaxMessages = 1000
-
 // The keys of a tenant's notes, after the tenant's own prefix.
 const (
-	usedKey      = "sound-bytes" // A count of what its messages take.
+	usedKey      = "sound-bytes" // A count of what its messages and greetings take.
 	boxesPrefix  = "mailbox/"    // Then an extension, a slash and one of the parts below.
 	messagesPart = "message/"    // Then an extension, a slash, a time and a recording.
 )
@@ -87,11 +84,17 @@ func (s State) SetGreeting(file *sounds.File) (txn notes.Txn) {
 	swap(&txn, key, s.Greeting, file)
 	if s.Greeting != nil {
 		sounds.Forget(&txn, *s.Greeting)
+		s.Box.use(&txn, -s.Greeting.Samples)
 	}
 	if file != nil {
 		sounds.Keep(&txn, *file, key)
+		s.Box.use(&txn, file.Samples)
 	}
 	return txn
+}
+
+func (b Box) use(txn *notes.Txn, bytes int) {
+	txn.Add = append(txn.Add, notes.Addend{Key: UsedKey(b.Tenant), N: int64(bytes)})
 }
 
 // swap makes a transaction replace a note, and fail unless that is still as it was.

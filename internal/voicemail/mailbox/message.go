@@ -108,10 +108,8 @@ func (m Message) remove() notes.Txn {
 
 // count keeps the counts in step as the message comes or goes.
 func (m Message) count(txn *notes.Txn, sign int64) {
-	txn.Add = append(txn.Add,
-		notes.Addend{Key: m.Box.key(totalPart), N: sign},
-		notes.Addend{Key: UsedKey(m.Box.Tenant), N: sign * int64(m.File.Samples)},
-		notes.Addend{Key: LampPrefix + m.Box.key(""), N: 1})
+	m.Box.use(txn, int(sign)*m.File.Samples)
+	txn.Add = append(txn.Add, notes.Addend{Key: m.Box.key(totalPart), N: sign}, notes.Addend{Key: LampPrefix + m.Box.key(""), N: 1})
 	if m.Folder == New {
 		txn.Add = append(txn.Add, notes.Addend{Key: m.Box.key(newPart), N: sign})
 	}

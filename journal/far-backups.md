@@ -32,6 +32,26 @@ Batches are cut at 64 marks, so that a link which carries a whole adoption shows
 An address that cannot follow to the other site keeps near backups, since a far one would cost each message R and save nothing.
 A new holder's first backup is a far one, so no mark is confirmed that its site's loss would take.
 
+## A site that has been set aside
+
+A site that is drained, or fenced for a cut, still inherits when the other is lost. But its servers were no backups, since phones wait for the slowest, and an heir went round a cut only to a keeper that had been fenced for that cut.
+`test/repro/sites-second-fault-resets-connections` shows both. With a member lost during a cut, the majority changes sides: 98 connections were reset and 6 of 34 calls lost. With one site drained and the other lost, it was 92 and 2 of 35.
+
+The rule is now that backups follow what can inherit, and not what is fit for work. Where no server of another site is fit, two unfit ones there are backups all the same. And every dial between keepers tries each member too, once the direct way has failed or has had 200 ms and 5 R.
+Two servers with leases each reach a majority of the members, so one member reaches both.
+
+| Option | Why, or why not |
+|---|---|
+| Only the heir goes round a cut | It mends the loss of a member, whose site lives on. It does nothing when the working site is lost. Kept, since it works at level 1. |
+| A holder tries the members one after another | A view does not say where a member is, and each wrong one costs 1 s. |
+| A member passes a holder's greeting on, as it does an heir's | Each way that works would make a replica under the same name. And gob numbers its types by process, so the member's greeting and the holder's batches can clash. |
+| **A member passes bytes, and the holder shakes hands through it** (chosen) | Only the first way to finish is greeted. It needs level 2. |
+
+A link through a member is replaced every minute, which finds the direct way again. Phones do not wait for a backup that is set aside to be filled, so for a second or two after a cut's fence the marks are in one site only.
+
+**Why calls were lost, and not only connections.** We guessed that the heir cleared them. It cleared none. Each lost call had an end that sent a re-INVITE, UPDATE or REFER into the dead connection, reconnected, and did not send it again.
+It hung up 32 s later on its own time-out, as RFC 3261 §12.2.1.2 tells it to, while its audio flowed. No server has that request or, under TLS, the keys to read it. So such a call can be kept only by keeping its connection.
+
 ## Slow disks
 
 When a server dies, each holder that had it as a backup keeps its phones waiting until the store names it no more. That was a read and then a write, and on slow disks a read waits for a sync too. Phones that get no answer to a keep-alive for 10 s reconnect.

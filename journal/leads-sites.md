@@ -4,8 +4,6 @@ None of these is traced. Most were seen on a crowded machine.
 
 | Lead | Seen |
 |---|---|
-| Killing a member during a cut between sites reset about 250 connections, and lost 8 to 13 calls. | 2 of 2 runs |
-| Draining one site and then losing the other reset 236 connections, and lost 7 calls. | Once |
 | `gray-slow-disks-stall-takeover` broke P1, with up to 43 calls lost. An heir once sent nothing new on its connections for 16 s. | 5 of 18 runs |
 | A passing run of that script had a wrong bill and a missing re-INVITE. | Once |
 | A call that needs a new anchor, or whose holder is silent for 4 s, is claimed without knowing that its old owner's last request has arrived. | By reading |

@@ -104,7 +104,7 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 func (a *appointer) noteFailures(ctx context.Context, view *cluster.View) {
 	maps.DeleteFunc(a.rests, func(_ ident.Incarnation, r rest) bool { return time.Since(r.until) > lastRest })
 	for _, l := range slices.Concat(a.named, a.next) {
-		if view.Fenced(l.id.Backup) {
+		if l.outworn = l.detoured.Load() && time.Since(l.opened) > detourTime; view.Fenced(l.id.Backup) {
 			l.fail(errFenced)
 		}
 		switch {
@@ -122,14 +122,14 @@ func (a *appointer) noteFailures(ctx context.Context, view *cluster.View) {
 	}
 }
 
-// working returns a server's link that is not failing, if it has one.
+// working returns a server's link that is neither failing nor outworn, if it has one.
 func (a *appointer) working(inc ident.Incarnation) *link {
 	return a.workingAmong(slices.Concat(a.named, a.next), inc)
 }
 
 func (a *appointer) workingAmong(links []*link, inc ident.Incarnation) *link {
 	for _, l := range links {
-		if l.id.Backup == inc && a.failing[l].IsZero() {
+		if l.id.Backup == inc && a.failing[l].IsZero() && !l.outworn {
 			return l
 		}
 	}
@@ -146,7 +146,7 @@ func (a *appointer) keep(view *cluster.View, wanted []ident.Incarnation) (kept [
 		}
 	}
 	for _, l := range a.named {
-		if len(kept) < len(wanted) && a.failing[l].IsZero() && !slices.Contains(kept, l) {
+		if len(kept) < len(wanted) && a.failing[l].IsZero() && !slices.ContainsFunc(kept, func(k *link) bool { return k.id.Backup == l.id.Backup }) {
 			kept = append(kept, l)
 		}
 	}
@@ -173,7 +173,7 @@ func (a *appointer) awaitsFirst(view *cluster.View) bool {
 func (a *appointer) awaitsFar(view *cluster.View, links []*link) bool {
 	isFar := func(l *link) bool { return a.far(l.backup) }
 	possible := slices.ContainsFunc(view.SortedServers(), func(s cluster.Server) bool {
-		return !s.Fenced && stays(s) && a.far(s) && s.Standing != cluster.Parted // The cut may last.
+		return !s.Fenced && stays(s) && a.far(s)
 	})
 	if !possible || slices.ContainsFunc(links, func(l *link) bool { return isFar(l) && a.failing[l].IsZero() }) {
 		a.exposedAt = time.Time{}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 )
@@ -38,6 +39,12 @@ func (w *world) cutApart(inc, from ident.Incarnation) {
 
 func TestAnHeirFetchesMarksFromBeyondACutByWayOfAMember(t *testing.T) {
 	t.Parallel()
+	for _, standing := range []cluster.Standing{cluster.Parted, cluster.Steady} {
+		fetchFromBeyondACut(t, standing)
+	}
+}
+
+func fetchFromBeyondACut(t *testing.T, standing cluster.Standing) {
 	const holder, backup, heir, tiebreaker = 1, 2, 3, 4
 	w := newWorld(t, tiebreaker, patience)
 	w.end()
@@ -53,9 +60,37 @@ func TestAnHeirFetchesMarksFromBeyondACutByWayOfAMember(t *testing.T) {
 		w.wantConfirmed(w.put(connection, fmt.Sprint(connection)))
 	}
 	w.crash(holder)
-	w.change(backup, func(s *cluster.Server) { s.Fenced, s.Standing = true, cluster.Parted })
+	w.change(backup, func(s *cluster.Server) { s.Fenced, s.Standing = true, standing })
 	w.pass(heir, 3)
 	w.wantInherited(want...)
+}
+
+func TestMarksOutliveTheirSiteThoughTheOtherIsSetAside(t *testing.T) {
+	t.Parallel()
+	const holder, near, far, tiebreaker = 1, 2, 3, 4
+	for name, setAside := range map[string]func(*world){
+		"drained": func(w *world) { w.change(far, func(s *cluster.Server) { s.Draining = true }) },
+		"beyond a cut": func(w *world) {
+			w.cutApart(far, holder)
+			w.change(far, func(s *cluster.Server) { s.Standing = cluster.Parted })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, tiebreaker, patience)
+			w.end()
+			w.view.Level, w.view.Members.List = level.Two, []cluster.Member{{Endpoint: w.view.Servers[tiebreaker].Endpoint}}
+			w.fence(tiebreaker)
+			w.change(far, func(s *cluster.Server) { s.Place.Site = "far" })
+			setAside(w)
+			w.pass(holder, 2)
+			w.awaitNamed(far)
+			w.wantConfirmed(w.put(1, "kept"))
+			w.crash(holder, near)
+			w.pass(far, 3)
+			w.wantInherited("kept")
+		})
+	}
 }
 
 func TestPhonesDoNotWaitForABackupBeyondACut(t *testing.T) {

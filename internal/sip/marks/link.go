@@ -39,6 +39,10 @@ type link struct {
 	sole bool
 	// roundTrip is the shortest time.Duration in which the backup has answered.
 	roundTrip atomic.Int64
+	// detoured says that it goes by way of a member. The appointer replaces it once it is outworn, and alone uses that field.
+	detoured atomic.Bool
+	opened   time.Time
+	outworn  bool
 
 	mu sync.Mutex
 	// last is the number of the latest change, and batches have those that are yet to be sent.
@@ -69,7 +73,7 @@ func (l *link) await(signal chan struct{}) bool {
 func openLink(ctx context.Context, t *Tenure, to cluster.Server, serial uint64) *link {
 	l := &link{
 		tenure: t, id: replicaID{IP: t.address.IP, Holder: t.address.Holder, Epoch: t.address.Epoch, Backup: to.Incarnation, Serial: serial},
-		backup: to, unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
+		backup: to, opened: time.Now(), unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
 	}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	context.AfterFunc(l.ctx, func() { signal(t.linkChanged) })
@@ -79,7 +83,7 @@ func openLink(ctx context.Context, t *Tenure, to cluster.Server, serial uint64) 
 
 func (l *link) run() {
 	service := l.tenure.service
-	c, err := service.dial(l.ctx, l.backup.Endpoint, hello{Replica: l.id})
+	c, err := l.dial()
 	if err != nil {
 		l.fail(err)
 		return

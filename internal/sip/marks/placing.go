@@ -27,21 +27,29 @@ func (p placing) far(server cluster.Server) bool {
 	return cluster.AsFarBackup.Rank(p.holder, server.Place) == 0 && server.Draws(p.address)
 }
 
-// rank returns the backups, best first. Since phones wait for the slowest, a server that leaves or is set aside is only ever the sole one.
+// rank returns the backups, best first. Since phones wait for the slowest, a server that leaves or is set aside is one only
+// if no other can stand in for it. But it inherits when no other is left, so it does count where its whole site is like it.
 func (p placing) rank(candidates []cluster.Server) (best []ident.Incarnation) {
-	for len(best) < backups {
-		var next cluster.Server
-		var least []uint64
-		for _, server := range candidates {
-			flaws := p.flaws(server, len(best) < farBackups)
-			if !slices.Contains(best, server.Incarnation) && (least == nil || slices.Compare(flaws, least) < 0) {
-				next, least = server, flaws
-			}
-		}
-		if least == nil || len(best) > 0 && !stays(next) {
-			break
-		}
-		best = append(best, next.Incarnation)
+	fit := slices.DeleteFunc(slices.Clone(candidates), func(s cluster.Server) bool { return !stays(s) })
+	if best = p.pick(fit, backups); len(best) == 0 {
+		best = p.pick(candidates, 1)
+	}
+	if slices.ContainsFunc(fit, p.far) {
+		return best
+	}
+	lastResorts := p.pick(slices.DeleteFunc(slices.Clone(candidates), func(s cluster.Server) bool { return !p.far(s) }), farBackups)
+	if len(fit) == 0 && len(lastResorts) > 0 {
+		return lastResorts
+	}
+	return append(best[:min(len(best), backups-len(lastResorts))], lastResorts...)
+}
+
+// pick returns the best so many of the servers.
+func (p placing) pick(servers []cluster.Server, most int) (best []ident.Incarnation) {
+	for servers = slices.Clone(servers); len(best) < most && len(servers) > 0; {
+		wantsFar := len(best) < farBackups
+		next := slices.MinFunc(servers, func(a, b cluster.Server) int { return slices.Compare(p.flaws(a, wantsFar), p.flaws(b, wantsFar)) }).Incarnation
+		best, servers = append(best, next), slices.DeleteFunc(servers, func(s cluster.Server) bool { return s.Incarnation == next })
 	}
 	return best
 }
@@ -51,7 +59,7 @@ func (p placing) rank(candidates []cluster.Server) (best []ident.Incarnation) {
 func (p placing) flaws(server cluster.Server, wantsFar bool) []uint64 {
 	sum := sha256.Sum256(append(p.address.IP.AsSlice(), server.Name...))
 	return []uint64{
-		count(!stays(server)), count(wantsFar && !p.far(server)), uint64(cluster.AsHeir.Rank(p.holder, server.Place)),
+		count(wantsFar && !p.far(server)), count(server.Standing == cluster.Limping), uint64(cluster.AsHeir.Rank(p.holder, server.Place)),
 		count(server.Name == p.address.Home), count(server.Standing != cluster.Steady), ^binary.BigEndian.Uint64(sum[:]),
 	}
 }

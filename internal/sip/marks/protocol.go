@@ -1,10 +1,12 @@
 package marks
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/gob"
+	"io"
 	"net"
 	"net/netip"
 	"time"
@@ -28,7 +30,7 @@ type hello struct {
 	// Compares says that the heir will answer the first batch with its Number if it wants the rest. One that has
 	// no other replica to compare saves that round trip.
 	Compares bool
-	// Onward asks a member to pass an heir on to this keeper.
+	// Onward asks a member to pass an heir on to this keeper or, from level 2, a holder to this backup.
 	Onward netip.AddrPort `level:"1"`
 }
 
@@ -55,14 +57,15 @@ type channel struct {
 	*gob.Encoder
 	*gob.Decoder
 	net.Conn
-	// roundTrip is that of the handshake, for the side that dialled.
+	unread io.Reader // What the decoder has not taken.
+	// roundTrip is that of the handshake, and detoured says that it went by way of a member. Both are for the side that dialled.
 	roundTrip time.Duration
+	detoured  bool
 }
 
-// newChannel's connection is closed when ctx ends.
-func newChannel(ctx context.Context, conn *tls.Conn) channel {
-	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-	return channel{Encoder: gob.NewEncoder(conn), Decoder: gob.NewDecoder(conn), Conn: conn}
+func newChannel(conn *tls.Conn) channel {
+	unread := bufio.NewReader(conn)
+	return channel{Encoder: gob.NewEncoder(conn), Decoder: gob.NewDecoder(unread), Conn: conn, unread: unread}
 }
 
 // nextBatch is for an heir, whose keeper may have frozen or lost its machine.
@@ -77,20 +80,42 @@ func (s *Service) dial(ctx context.Context, to ident.Endpoint, greeting hello) (
 }
 
 func (shelf *Shelf) dial(ctx context.Context, to ident.Endpoint, greeting hello, farthest time.Duration) (channel, error) {
-	dialer := net.Dialer{Timeout: dialTime, Control: preferBBR}
-	conn, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(shelf.own, 0), to.For(ident.Marks))
+	c, err := shelf.open(ctx, to, farthest)
+	if err != nil {
+		return c, err
+	}
+	return c, c.Encode(greeting)
+}
+
+func (shelf *Shelf) open(ctx context.Context, to ident.Endpoint, farthest time.Duration) (channel, error) {
+	conn, err := shelf.connect(ctx, to)
 	if err != nil {
 		return channel{}, err
 	}
+	return shelf.handshake(ctx, conn, to, farthest)
+}
+
+// connect's connection is closed when ctx ends.
+func (shelf *Shelf) connect(ctx context.Context, to ident.Endpoint) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTime, Control: preferBBR}
+	conn, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(shelf.own, 0), to.For(ident.Marks))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return conn, nil
+}
+
+func (shelf *Shelf) handshake(ctx context.Context, conn net.Conn, to ident.Endpoint, farthest time.Duration) (channel, error) {
 	config := shelf.tls.Clone()
 	config.ServerName = cmp.Or(config.ServerName, to.Addr().String())
 	secure, began := tls.Client(conn, config), time.Now()
-	c := newChannel(ctx, secure)
+	c := newChannel(secure)
 	_ = c.SetDeadline(began.Add(dialTime + allowance(farthest)))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return channel{}, err
 	}
 	c.roundTrip = time.Since(began)
 	_ = c.SetDeadline(time.Time{})
-	return c, c.Encode(greeting)
+	return c, nil
 }

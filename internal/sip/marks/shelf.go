@@ -93,7 +93,8 @@ func (shelf *Shelf) accept(listener net.Listener) {
 		shelf.workers.Go(func() {
 			ctx, hangUp := context.WithCancel(shelf.ctx)
 			defer hangUp()
-			err := shelf.serve(newChannel(ctx, tls.Server(conn, shelf.tls)))
+			context.AfterFunc(ctx, func() { _ = conn.Close() })
+			err := shelf.serve(newChannel(tls.Server(conn, shelf.tls)))
 			shelf.log.Debug("a connection for marks ended", "from", conn.RemoteAddr(), "error", err)
 		})
 	}

@@ -21,6 +21,7 @@ require (
 	github.com/mdlayher/packet v1.1.2
 	github.com/nyaruka/phonenumbers v1.8.1
 	github.com/osrg/gobgp/v4 v4.9.0
+	github.com/pion/opus v0.2.0
 	github.com/pion/rtcp v1.2.19
 	github.com/pion/rtp v1.10.6
 	github.com/pion/sdp/v3 v3.0.20

@@ -213,6 +213,11 @@ type Report struct {
 	Taped *Taped `cbor:"152,keyasint,omitempty" level:"2"`
 }
 
+// Pressing reports whether it has something that the call must act on, and so is repeated.
+func (r *Report) Pressing() bool {
+	return r.Played != 0 || r.Keyed != nil || r.Taped != nil && (r.Taped.Done || r.Taped.Lost > 0)
+}
+
 // Flowing reports whether the end's audio was still coming.
 func (r *Report) Flowing() bool { return r.Heard && r.Quiet < StoppedAfter }
 

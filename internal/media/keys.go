@@ -25,6 +25,13 @@ type Press struct {
 	Timestamp uint32 `cbor:"3,keyasint,omitempty"`
 }
 
+// Continues reports whether it is the earlier press, or a later segment of that (RFC 4733 §2.5.1.3).
+func (p Press) Continues(earlier Press) bool {
+	const segment, mostSegments = 0xffff, 32 // That many are also a whole number of packets.
+	after := p.Timestamp - earlier.Timestamp
+	return p.Key == earlier.Key && p.SSRC == earlier.SSRC && after%segment == 0 && after/segment < mostSegments
+}
+
 // Keyed has the presses that the Spec's Keys do not acknowledge.
 type Keyed struct {
 	Listener uint64 `cbor:"1,keyasint,omitempty"`
@@ -60,10 +67,16 @@ func (k *Keys) Take(report *Keyed) string {
 	for _, press := range report.Presses[min(int(k.Count-report.First), len(report.Presses)):] {
 		if k.Count++; press.Key == Gap {
 			add(Gap)
-		} else if press != k.Last {
+		} else if !press.Continues(k.Last) {
 			add(press.Key)
 			k.Last = press
 		}
 	}
 	return string(keys)
+}
+
+// RestartsKeys reports whether the owner has begun to collect afresh since an earlier Spec, after which it wants no older press.
+// An heir with such Keys has only lost what was not saved.
+func (s *Spec) RestartsKeys(earlier *Spec) bool {
+	return s.Epoch == earlier.Epoch && s.Keys.Listener == 0 && earlier.Keys.Listener != 0
 }

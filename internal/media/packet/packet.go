@@ -41,8 +41,20 @@ func Classify(data []byte) Kind {
 	return IsRTP
 }
 
+// NewRTP writes a fixed header into buffer, to which the payload is to be appended.
+func NewRTP(buffer []byte, payloadType uint8, marked bool, sequence uint16, timestamp, ssrc uint32) RTP {
+	if marked {
+		payloadType |= 0x80
+	}
+	out := binary.BigEndian.AppendUint16(append(buffer[:0], 0x80, payloadType), sequence)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(out, timestamp), ssrc)
+}
+
 // PayloadType returns the field without the marker bit.
 func (p RTP) PayloadType() uint8 { return p[1] & 0x7f }
+
+// Marked returns the marker bit, with which a talkspurt or an event begins.
+func (p RTP) Marked() bool { return p[1]&0x80 != 0 }
 
 // Sequence returns the field.
 func (p RTP) Sequence() uint16 { return binary.BigEndian.Uint16(p[2:]) }

@@ -1,0 +1,158 @@
+// Package keypad finds the presses of keys in an end's RTP (RFC 4733), and where some may have been lost.
+// It has no sockets or clock. Times are monotonic.
+package keypad
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+const (
+	// keys are in the order of their events' codes (RFC 4733 §3.2).
+	keys = "0123456789*#ABCD"
+	// hidingLoss is the fewest packets of a press, whose end is sent three times (RFC 4733 §2.5.1.4).
+	hidingLoss = 3
+	// hidingTime is the shortest silence after a takeover in which a press may have gone to the last holder.
+	hidingTime = 100 * time.Millisecond
+	// maxMisorder is the furthest that a late packet is behind. Beyond it the sequence has started again (RFC 3550 §A.1).
+	maxMisorder = 100
+)
+
+// Listener is one holder's time of collecting an end's digits.
+type Listener struct {
+	name    uint64
+	keys    media.Keys
+	opened  time.Duration
+	awaits  bool // It has yet to hear the end, which had another holder.
+	count   uint32
+	presses []media.Press // The last of the count.
+
+	streams [2]stream // Newest first. Some ends send events under an SSRC of their own.
+	recent  [4]event  // Newest first.
+}
+
+type stream struct {
+	known   bool
+	ssrc    uint32
+	highest uint16
+}
+
+// event is a press, and the newest packet of it.
+type event struct {
+	media.Press
+	timestamp          uint32
+	sequence, duration uint16
+	marked, ended      bool
+}
+
+// New returns a Listener whose name is not 0, and is no other's. Reopened says that the end has had another holder.
+func New(name uint64, keys media.Keys, reopened bool, now time.Duration) *Listener {
+	l := &Listener{name: name, keys: keys, opened: now, awaits: reopened || keys.Listener != 0}
+	if reopened && keys.Listener == 0 {
+		l.gap() // The last holder's first report may never have been saved.
+	}
+	return l
+}
+
+// Follow takes the Keys of a new Spec.
+func (l *Listener) Follow(keys media.Keys) { l.keys = keys }
+
+// Keyed returns what the call has yet to take, or nil.
+func (l *Listener) Keyed() *media.Keyed {
+	first := l.count - uint32(len(l.presses))
+	if l.keys.Listener == l.name {
+		if first = max(first, l.keys.Count); first >= l.count {
+			return nil
+		}
+	}
+	return &media.Keyed{Listener: l.name, Follows: l.keys.Listener, First: first, Presses: slices.Clone(l.presses[len(l.presses)-int(l.count-first):])}
+}
+
+// Hear takes each of the end's packets, and reports whether there is more for Keyed.
+func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
+	before, ahead := l.count, l.advance(p)
+	hidden := ahead > hidingLoss || l.awaits && now-l.opened > hidingTime && !p.Marked()
+	l.awaits = false
+	e, isPress := parse(p)
+	isPress = isPress && isEvent
+	known := slices.IndexFunc(l.recent[:], func(r event) bool { return isPress && r.includes(e) })
+	if hidden && (known != 0 || l.recent[0].ended) {
+		l.gap()
+	}
+	switch last := &l.recent[0]; {
+	case !isPress:
+	case known >= 0:
+		if r := &l.recent[known]; int16(e.sequence-r.sequence) > 0 {
+			e.Press, e.ended = r.Press, e.ended || r.ended
+			*r = e
+		}
+	case ahead <= 0 && last.Key != 0 && last.SSRC == e.SSRC && int16(e.sequence-last.sequence) < 0:
+		l.gap() // A later press has overtaken all of it.
+	default:
+		copy(l.recent[1:], l.recent[:])
+		*last = e
+		l.add(e.Press)
+	}
+	return l.count != before
+}
+
+// advance returns how far the packet is ahead of those before it.
+func (l *Listener) advance(p packet.RTP) int16 {
+	s := &l.streams[0]
+	if !s.known || s.ssrc != p.SSRC() {
+		l.streams[0], l.streams[1] = l.streams[1], l.streams[0]
+	}
+	ahead := int16(p.Sequence() - s.highest)
+	if !s.known || s.ssrc != p.SSRC() || ahead < -maxMisorder {
+		ahead = 1
+	}
+	if ahead > 0 {
+		*s = stream{true, p.SSRC(), p.Sequence()}
+	}
+	return ahead
+}
+
+func parse(p packet.RTP) (e event, isPress bool) {
+	_, payload, _ := p.Split()
+	if len(payload) < 4 || int(payload[0]) >= len(keys) {
+		return e, false
+	}
+	return event{
+		Press: media.Press{Key: keys[payload[0]], SSRC: p.SSRC(), Timestamp: p.Timestamp()}, timestamp: p.Timestamp(),
+		sequence: p.Sequence(), duration: binary.BigEndian.Uint16(payload[2:]), marked: p.Marked(), ended: payload[1]&0x80 != 0,
+	}, true
+}
+
+// includes reports whether a packet is of this press. Some ends cut segments short, and some advance the timestamp in each packet.
+func (r *event) includes(e event) bool {
+	switch after := int16(e.sequence - r.sequence); {
+	case e.Key != r.Key || e.SSRC != r.SSRC:
+		return false
+	case e.Continues(r.Press) || e.timestamp-r.Timestamp <= r.timestamp-r.Timestamp:
+		return true
+	case e.marked || after <= 0 || after > hidingLoss:
+		return false
+	case r.ended:
+		return e.ended && e.duration == r.duration && after < hidingLoss
+	}
+	return true
+}
+
+// gap leaves out one that follows another which the call has yet to take, so that a bad line costs few saves.
+func (l *Listener) gap() {
+	taken := l.keys.Listener == l.name && l.keys.Count >= l.count
+	if taken || l.count == 0 || l.presses[len(l.presses)-1].Key != media.Gap {
+		l.add(media.Press{Key: media.Gap})
+	}
+}
+
+func (l *Listener) add(press media.Press) {
+	if len(l.presses) == media.MaxPresses {
+		l.presses = slices.Delete(l.presses, 0, 1)
+	}
+	l.presses, l.count = append(l.presses, press), l.count+1
+}

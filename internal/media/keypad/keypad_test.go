@@ -1,0 +1,190 @@
+package keypad
+
+import (
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+const (
+	eventType = 101
+	frame     = 20 * time.Millisecond
+)
+
+// phone makes an end's packets, one for each frame.
+type phone struct {
+	step      uint32 // Of the timestamps, for each frame.
+	sequence  uint16
+	timestamp uint32
+	creeps    bool // It advances an event's timestamp in each packet.
+	packets   []packet.RTP
+}
+
+func (p *phone) send(payloadType uint8, marked bool, timestamp uint32, payload []byte) {
+	p.sequence, p.timestamp = p.sequence+1, p.timestamp+p.step
+	p.packets = append(p.packets, append(packet.NewRTP(nil, payloadType, marked, p.sequence, timestamp, 7), payload...))
+}
+
+func (p *phone) talk(frames int) {
+	for range frames {
+		p.send(media.TypePCMU, false, p.timestamp, []byte{1, 2, 3, 4})
+	}
+}
+
+func (p *phone) press(key byte, frames int) {
+	began := p.timestamp
+	for i := range frames + 3 {
+		held := uint32(min(i+1, frames)) * p.step
+		segments := (held - 1) / 0xffff
+		timestamp := began + segments*0xffff
+		if p.creeps {
+			timestamp = p.timestamp
+		}
+		p.send(eventType, i == 0, timestamp, Event(key, uint16(held-segments*0xffff), i >= frames))
+	}
+}
+
+// caller takes each report as a call does.
+type caller struct {
+	keys  media.Keys
+	typed string
+}
+
+func (c *caller) listen(l *Listener, packets []packet.RTP) {
+	for i, p := range packets {
+		l.Hear(p, p.PayloadType() == eventType, time.Duration(i)*frame)
+		c.typed += c.keys.Take(l.Keyed())
+		l.Follow(c.keys)
+	}
+}
+
+func typed(packets []packet.RTP) string {
+	c := caller{keys: media.Keys{On: true}}
+	c.listen(New(1, c.keys, false, 0), packets)
+	return c.typed
+}
+
+func TestEachPressCountsOnce(t *testing.T) {
+	for name, p := range map[string]*phone{"8 kHz": {step: 160}, "48 kHz": {step: 960, sequence: 65500, timestamp: 1<<32 - 9600}, "creeping": {step: 160, creeps: true}} {
+		p.press('1', 4)
+		p.press('1', 2)
+		p.talk(3)
+		p.press('#', 500)
+		p.press('#', 3)
+		if got := typed(p.packets); got != "11##" {
+			t.Errorf("%s: %q", name, got)
+		}
+	}
+}
+
+func TestALostPressLeavesAGapAndLossWithinOneDoesNot(t *testing.T) {
+	p := &phone{step: 160}
+	p.press('1', 10)
+	p.packets = slices.Delete(p.packets, 2, 8)
+	kept := len(p.packets)
+	p.press('2', 1)
+	p.packets = p.packets[:kept]
+	p.press('3', 2)
+	if got := typed(p.packets); got != "1?3" {
+		t.Errorf("%q", got)
+	}
+}
+
+func TestAPressThatSpansATakeoverCountsOnce(t *testing.T) {
+	p := &phone{step: 960}
+	p.press('5', 200)
+	p.press('5', 3)
+	for cut := 1; cut < 200; cut++ {
+		c := caller{keys: media.Keys{On: true}}
+		c.listen(New(1, c.keys, false, 0), p.packets[:cut])
+		c.listen(New(2, c.keys, true, 0), p.packets[cut:])
+		if c.typed != "5?5" {
+			t.Fatalf("cut at %d: %q", cut, c.typed)
+		}
+	}
+}
+
+func TestAnHeirOfAnUnsavedListenerOwnsToAGap(t *testing.T) {
+	c := caller{keys: media.Keys{On: true}}
+	if got := c.keys.Take(New(2, c.keys, true, 0).Keyed()); got != "?" {
+		t.Errorf("%q", got)
+	}
+}
+
+// Whatever happens to packets, reports and saves, the digits are those typed, with a Gap wherever any are missing.
+func TestDigitsAreRightOrMarked(t *testing.T) {
+	whole := 0
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		p, keyed := &phone{step: 160 + 800*r.Uint32N(2), sequence: uint16(r.Uint32()), timestamp: r.Uint32()}, ""
+		p.talk(1)
+		for range 8 {
+			key := "112#"[r.IntN(4)]
+			p.press(key, 2+r.IntN(3)*r.IntN(50))
+			p.talk(r.IntN(4))
+			keyed += string(key)
+		}
+		got := survive(r, mangle(r, p))
+		if !regexp.MustCompile("^" + strings.ReplaceAll(got, "?", ".*") + "$").MatchString(keyed) {
+			t.Fatalf("seed %d: typed %s, and the call has %s", seed, keyed, got)
+		}
+		if strings.ReplaceAll(got, "?", "") == keyed {
+			whole++
+		}
+	}
+	if whole < 1500 {
+		t.Errorf("only %d calls had every digit", whole)
+	}
+}
+
+// mangle loses, repeats and swaps packets, but for the first and the last few.
+func mangle(r *rand.Rand, p *phone) (out []packet.RTP) {
+	for i := 0; i < len(p.packets); i++ {
+		switch n := r.IntN(100); {
+		case i > 0 && n < 3:
+		case i > 0 && n < 4:
+			i += r.IntN(10)
+		case n < 8:
+			out = append(out, p.packets[i], p.packets[i])
+		case len(out) > 1 && n < 14:
+			out = slices.Insert(out, len(out)-1, p.packets[i])
+		default:
+			out = append(out, p.packets[i])
+		}
+	}
+	p.packets = nil
+	p.talk(2)
+	return append(out, p.packets...)
+}
+
+// survive returns what a call has saved in the end. Its reports are late, repeated or lost, and its holders and owners die.
+func survive(r *rand.Rand, packets []packet.RTP) string {
+	c := caller{keys: media.Keys{On: true}}
+	saved, l := c, New(1, c.keys, false, 0)
+	var reports []*media.Keyed
+	for _, p := range packets {
+		l.Hear(p, p.PayloadType() == eventType, 0)
+		reports = append(reports, l.Keyed())
+		switch n := r.IntN(600); {
+		case n < 200:
+			c.typed += c.keys.Take(reports[max(0, len(reports)-1-r.IntN(9))])
+		case n < 300:
+			l.Follow(c.keys)
+		case n < 500:
+			saved = c
+		case n < 503:
+			c = saved
+			l.Follow(c.keys)
+		case n < 504:
+			l = New(l.name+1, c.keys, true, 0)
+		}
+	}
+	l.Follow(c.keys)
+	return c.typed + c.keys.Take(l.Keyed())
+}

@@ -30,12 +30,14 @@ type relay struct {
 	reserved map[netip.AddrPort]time.Duration // Until when.
 	// bridgedAt has, by an end's port, when its anchor was last joined to another.
 	bridgedAt map[netip.AddrPort]time.Duration
+	allocated map[netip.AddrPort]bool
 	opened    []*anchor     // All, for the judge.
 	deafAt    time.Duration // When it was last cut off from the ends.
 }
 
 type anchor struct {
 	media.Spec
+	answering
 	heard    bool
 	packets  uint32 // Since its last report, roughly.
 	heardAt  time.Duration
@@ -52,6 +54,7 @@ type anchor struct {
 
 func newRelay(in *incarnation) *relay {
 	r := &relay{in: in, anchors: map[netip.AddrPort]*anchor{}, reserved: map[netip.AddrPort]time.Duration{}, bridgedAt: map[netip.AddrPort]time.Duration{}}
+	r.allocated = map[netip.AddrPort]bool{}
 	in.renewer.every(listenEvery, r.listen)
 	return r
 }
@@ -61,7 +64,12 @@ func (r *relay) SetView(view *cluster.View) { r.view = view }
 func (r *relay) Hold(netip.Addr) error { return nil }
 
 func (r *relay) Release(ip netip.Addr, _ ident.Incarnation) {
-	maps.DeleteFunc(r.anchors, func(at netip.AddrPort, _ *anchor) bool { return at.Addr() == ip })
+	for _, at := range slices.SortedFunc(maps.Keys(r.anchors), netip.AddrPort.Compare) {
+		if at.Addr() == ip {
+			r.cutChunk(r.anchors[at])
+			delete(r.anchors, at)
+		}
+	}
 }
 
 func (r *relay) Reserve(anchors []netip.AddrPort) {
@@ -78,6 +86,7 @@ func (r *relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	for _, i := range w.rand.Perm(anchorsPerAddress) {
 		if at := netip.AddrPortFrom(ip, uint16(firstAnchor+2*i)); r.anchors[at] == nil && r.reserved[at] <= w.now {
 			r.Reserve([]netip.AddrPort{at})
+			r.allocated[at] = true
 			return at, nil
 		}
 	}
@@ -104,6 +113,7 @@ func (r *relay) Install(spec media.Spec) error {
 	if spec.Peer.IsValid() && !spec.Mute {
 		r.bridgedAt[spec.Remote] = r.in.world.now
 	}
+	r.follow(a, &spec)
 	a.Spec, a.greeted = spec, a.greeted && a.Epoch == spec.Epoch && a.Owner == spec.Owner
 	return nil
 }
@@ -111,6 +121,7 @@ func (r *relay) Install(spec media.Spec) error {
 func (r *relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) {
 	if a := r.anchors[at]; a != nil && a.Call == call && a.Epoch <= epoch {
 		r.in.world.note("%s removes %v", r.in, at)
+		r.cutChunk(a)
 		delete(r.anchors, at)
 		a.removed = true
 		r.Reserve([]netip.AddrPort{at}) // A freed port rests.
@@ -132,7 +143,7 @@ func (r *relay) listen() {
 		sending := r.hear(a)
 		// The relay's sweep notices a stop anywhere between the two bounds.
 		stopped := a.flowing && now-a.heardAt >= media.StoppedAfter+time.Duration(at.Port()/2%5)*listenEvery
-		if now >= a.reportAt || sending && !a.greeted || stopped {
+		if r.attend(a, sending) || now >= a.reportAt || sending && !a.greeted || stopped {
 			a.greeted = a.greeted || sending
 			r.report(a)
 		}
@@ -189,6 +200,7 @@ func (r *relay) report(a *anchor) {
 	if a.heard {
 		report.Quiet, report.Began, report.Packets, a.packets = now-a.heardAt, now-a.beganAt, a.packets, 0
 	}
+	r.complete(a, &report)
 	a.reportAt, a.flowing = now+media.ReportEvery, report.Flowing()
 	in.loop.Post(func() { in.server.Report(report) })
 }
@@ -215,7 +227,7 @@ func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 	exit := w.incarnations[entry.relay.view.Addresses[near.Peer.Addr()].Holder]
 	far := exit.forwarding(near.Peer)
 	if far == nil || !entry.node.reaches(exit.node) || entry.node.noAudioTo[exit.node] != 0 || exit.relay.view.Fenced(entry.self.Incarnation) ||
-		far.Peer != at && far.PeerOnward != at || far.Call != near.Call || far.Mute || far.Music.On || near.Epoch < far.Epoch && !far.Planned {
+		far.Peer != at && far.PeerOnward != at || far.Call != near.Call || far.Mute || far.Music.On || far.prompting(w.now) || near.Epoch < far.Epoch && !far.Planned {
 		return netip.AddrPort{}
 	}
 	if far.Unsaved && exit.relay.view.Fenced(far.Owner) {

@@ -96,6 +96,7 @@ type world struct {
 	street street
 	judge  judge
 	faults faults
+	sounds sounds
 
 	foreseen string          // The part of an error's text that a story causes servers to log.
 	holdUps  []time.Duration // When a write or a message between servers began to be slow.

@@ -25,8 +25,9 @@ func clusterUpCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "up", Short: "Start the cluster, and stop it on Ctrl-C", Args: cobra.NoArgs}
 	var options localcluster.Options
 	flags := cmd.Flags()
-	flags.IntVar(&options.Servers, "servers", 3, "how many nodes carry calls")
-	flags.IntVar(&options.Members, "members", 3, "how many nodes vote in the store: 3 or 5")
+	flags.IntVar(&options.Servers, "servers", 0, "how many nodes carry calls (default 3, or 4 in two sites)")
+	flags.IntVar(&options.Members, "members", 0, "how many nodes vote in the store: 3 or 5 (default 3, or 5 in two sites)")
+	flags.IntVar(&options.Sites, "sites", 1, "how many sites the nodes are in; two get a tie-breaking member at a third place")
 	flags.DurationVar(&options.Lease, "lease", config.DefaultLease, "the shortest time for which a server asks to act without a renewal")
 	flags.TextVar(&options.Net, "net", localcluster.DefaultNet, "the loopback `network` of the nodes")
 	placement := flags.String("store", "shared", "shared: the members are servers too; separate: they are not")
@@ -39,7 +40,7 @@ func clusterUpCommand(dir *string) *cobra.Command {
 			return badInput(errors.New("--store is shared or separate"))
 		case options.Mode == "":
 			return badInput(errors.New("--addresses is floating or fixed"))
-		case options.Servers < 1:
+		case options.Servers < 1 && flags.Changed("servers"):
 			return badInput(errors.New("--servers is at least 1"))
 		case !options.Net.Masked().Addr().IsLoopback():
 			return badInput(fmt.Errorf("--net must be inside 127.0.0.0/8, such as %s", localcluster.DefaultNet))
@@ -82,6 +83,7 @@ func openOrCreate(cmd *cobra.Command, dir string, options localcluster.Options) 
 	for flag, same := range map[string]bool{
 		"servers": have.Servers == options.Servers, "members": have.Members == options.Members, "store": have.Separate == options.Separate,
 		"addresses": have.Mode == options.Mode, "net": options.Net.Contains(have.Net.Addr()), "lease": have.Lease == options.Lease,
+		"sites": have.Sites == options.Sites,
 	} {
 		if cmd.Flags().Changed(flag) && !same {
 			return nil, fmt.Errorf("the cluster in %s was made with another --%s; leave the flag out, or use a new folder", dir, flag)

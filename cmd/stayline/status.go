@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -33,7 +34,10 @@ func init() {
 			if slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.Site+n.Rack != "" }) {
 				columns, row = columns+" SITE RACK", func(n api.Node) []any { return append(nodeRow(n, status.Majority), n.Site, n.Rack) }
 			}
-			if err := printTable(out, columns, each(status.Nodes), row); err != nil || len(status.Trunks) == 0 {
+			if err := printTable(out, columns, each(status.Nodes), row); err != nil {
+				return err
+			}
+			if err := printSites(out, status.Sites); err != nil || len(status.Trunks) == 0 {
 				return err
 			}
 			fmt.Fprintln(out)
@@ -41,6 +45,19 @@ func init() {
 				return []any{t.Name, t.State, t.Address, t.Owner, t.Epoch, t.Problem}
 			})
 		}).Flags().BoolVar(&asJSON, "json", false, "print JSON")
+}
+
+func printSites(out io.Writer, sites []api.Site) error {
+	if len(sites) == 0 {
+		return nil
+	}
+	fmt.Fprintln(out)
+	return printTable(out, "SITE ITS_LOSS PROBLEM", each(sites), func(s api.Site) []any {
+		if s.Expendable {
+			return []any{s.Name, "survived", ""}
+		}
+		return []any{s.Name, "not survived", s.Problem}
+	})
 }
 
 func nodeRow(node api.Node, counted bool) []any {

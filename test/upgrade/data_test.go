@@ -75,7 +75,7 @@ func opensWhole(t *testing.T, release build) {
 	c.kill(c.all()...)
 
 	salvaged := found(t, current, "--net", "127.79.0.0/16")
-	salvaged.run(current, "status --dir .", 0, "level 1")
+	salvaged.run(current, "status --dir .", 0, highest)
 	for _, name := range c.all() {
 		salvaged.run(current, "restore --records-only --dir . "+filepath.Join(c.files.DataDir(name), "records.db"), 0, "")
 	}
@@ -89,12 +89,13 @@ func opensWhole(t *testing.T, release build) {
 
 	c.restart(current, c.all()...)
 	c.expect("after the upgrade", held, stored...)
-	c.run(current, "status --dir .", 0, "level 0")
-	c.run(current, "upgrade finish --dir .", 0, "level 1")
+	c.run(current, "status --dir .", 0, release.level())
+	c.run(current, "upgrade finish --dir .", 0, highest)
 	c.restart(current, c.all()...)
 	c.expect("at the new level", held, stored...)
 }
 
 func TestWhatTheFirstReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, first) }
 func TestWhatTheSecondReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, second) }
+func TestWhatTheThirdReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, third) }
 func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) { opensWhole(t, previous) }

@@ -23,6 +23,11 @@ func (c *cluster) expectShutOut(name ident.NodeName) {
 }
 
 func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
+	shutsServersOut(t, previous)
+}
+func TestFinishingShutsOutServersThatKnowNoLevel(t *testing.T) { shutsServersOut(t, third) }
+
+func shutsServersOut(t *testing.T, release build) {
 	if !nettest.Isolate(t) {
 		return
 	}
@@ -31,46 +36,52 @@ func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 	fresh.kill(fresh.all()...)
 	restore := "restore --dir . " + filepath.Join(fresh.files.Dir, "saved")
 
-	c := found(t, previous, "--servers", "4")
+	c := found(t, release, "--servers", "4")
 	c.run(current, finish, 1, "upgrade every node")
-	c.run(previous, restore, 2, "backup format 2")
+	c.run(release, restore, 2, "but this build reads")
 	c.restart(current, "s1")
 	c.restart(current, "s2")
 	c.run(current, finish, 1, "upgrade")
 	c.restart(current, "s3")
 	c.run(current, finish, 1, "s4 runs a release")
 	c.run(current, restore, 1, "stayline upgrade finish")
-	c.write("newer.yaml", "trunks: [{name: main, host: 127.0.0.9}]\nroutes: [{prefix: '988', trunks: [main]}]\n")
+	c.write("newer.yaml", map[build]string{
+		third:    "trunks: [{name: main, host: 127.0.0.9}]\nroutes: [{prefix: '988', trunks: [main]}]\n",
+		previous: "tenants: [{name: acme, domain: acme.test, phones: [{extension: '100', voicemail: {pin: '4711'}}]}]\n",
+	}[release])
 	c.run(current, "apply newer.yaml --dir .", 2, "stayline upgrade finish")
 
 	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGSTOP))
 	c.run(current, finish, 1, "s4 does not answer")
 	c.await("s4 is fenced", func() bool { return strings.Contains(c.log("s3"), `"server":"s4"`) })
 	c.run(current, "members remove s4 --dir .", 0, "")
-	c.run(current, "status --dir .", 0, "level 0")
+	c.run(current, "status --dir .", 0, release.level())
 	for range 2 {
-		c.run(current, finish, 0, "level 1")
+		c.run(current, finish, 0, highest)
 	}
 	c.run(current, restore, 0, "")
 	c.run(current, "apply newer.yaml --dir .", 0, "")
 
 	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGCONT))
 	c.expectShutOut("s4")
-	c.launch(previous, "s4")
+	c.launch(release, "s4")
 	c.expectShutOut("s4")
 	c.restart(current, "s4")
 }
 
-func TestOldMembersAreShutOutAndHarmNothing(t *testing.T) {
+func TestOldMembersAreShutOutAndHarmNothing(t *testing.T)             { shutsMembersOut(t, previous) }
+func TestMembersThatKnowNoLevelAreShutOutAndHarmNothing(t *testing.T) { shutsMembersOut(t, third) }
+
+func shutsMembersOut(t *testing.T, release build) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	c := found(t, previous)
+	c := found(t, release)
 	disk, image := c.files.DataDir("s3"), filepath.Join(c.files.Dir, "image")
 	c.kill("s3")
 	nettest.Must(t, os.CopyFS(image, os.DirFS(disk)))
 	c.restart(current, c.all()...)
-	c.run(current, finish, 0, "level 1")
+	c.run(current, finish, 0, highest)
 	c.use(current)
 	held := c.holdings(current, "records", "registrations")
 
@@ -81,13 +92,13 @@ func TestOldMembersAreShutOutAndHarmNothing(t *testing.T) {
 	} {
 		c.kill("s3")
 		change()
-		c.launch(previous, "s3")
+		c.launch(release, "s3")
 		c.expectShutOut("s3")
 		c.restart(current, "s3")
 	}
 
 	// Once one has ended, the others may wait for a majority.
-	c.launch(previous, c.all()...)
+	c.launch(release, c.all()...)
 	ended := func(name ident.NodeName) bool { return c.nodes[name].ended() }
 	c.await("a node has ended", func() bool { return slices.ContainsFunc(c.all(), ended) })
 	c.expectShutOut(c.all()[slices.IndexFunc(c.all(), ended)])

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 )
 
@@ -19,9 +20,21 @@ type build string
 const (
 	first    build = "5ba84b4"
 	second   build = "c33e5c9"
-	previous build = "fcf2955"
+	third    build = "fcf2955"
+	previous build = "80de31e"
 	current  build = "current"
 )
+
+// highest is what the current build says of a cluster at its own level.
+var highest = fmt.Sprint("level ", level.Highest)
+
+// level is what the current build says of a cluster that the release has founded.
+func (b build) level() string {
+	if b == previous {
+		return fmt.Sprint("level ", level.One)
+	}
+	return fmt.Sprint("level ", level.Base)
+}
 
 // currentVariable passes the checkout's program to a test that runs again in namespaces of its own.
 const currentVariable = "STAYLINE_UPGRADE_TO"
@@ -68,7 +81,7 @@ func TestMain(m *testing.M) {
 		defer os.RemoveAll(scratch)
 		_ = os.Setenv(currentVariable, filepath.Join(scratch, "stayline")) // The name is valid.
 		var making errgroup.Group
-		for _, b := range []build{first, second, previous, current} {
+		for _, b := range []build{first, second, third, previous, current} {
 			making.Go(func() error { return b.make(scratch) })
 		}
 		if err := making.Wait(); err != nil {

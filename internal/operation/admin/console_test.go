@@ -163,18 +163,33 @@ func TestThePageNeverLooksLiveWhenItIsNot(t *testing.T) {
 	})
 }
 
-func TestWithoutAMajorityThePageClaimsNothing(t *testing.T) {
+// pageWithStatus opens the page on a cluster that gives this status.
+func pageWithStatus(t *testing.T, status string) page {
 	p := page{newHarness(t), browser(t)}
 	address, stop, err := console.Open(p.through(func(response *http.Response) error {
-		if response.Request.URL.Path == "/v1/status" { // As from a node that has started in the outage.
-			response.Body = io.NopCloser(strings.NewReader(`{"nodes": [], "trunks": [], "majority": false}`))
+		if response.Request.URL.Path == "/v1/status" {
+			response.Body = io.NopCloser(strings.NewReader(status))
 			response.Header.Del("Content-Length")
 		}
 		return nil
 	}), 0)
 	nettest.Must(t, err)
-	defer stop()
+	t.Cleanup(stop)
 	p.do(chromedp.Navigate(address))
+	return p
+}
+
+func TestThePageSaysWhetherEachSitesLossWouldBeSurvived(t *testing.T) {
+	p := pageWithStatus(t, `{"majority": true, "trunks": [],
+		"nodes": [{"name": "s1", "server": true, "state": "serving", "site": "east", "rack": "r1", "calls": 12, "registrations": 0, "addresses": []}],
+		"sites": [{"name": "east", "problem": "no server elsewhere takes calls"}, {"name": "west", "expendable": true}]}`)
+	p.shows("#sites tr:nth-child(2)", "east", "12", "not survived", "no server elsewhere")
+	p.shows("#sites tr:nth-child(3) .good", "survived")
+	p.shows("#nodes", "east r1")
+}
+
+func TestWithoutAMajorityThePageClaimsNothing(t *testing.T) {
+	p := pageWithStatus(t, `{"nodes": [], "trunks": [], "majority": false}`) // As from a node that has started in the outage.
 	p.shows("#health", "No majority")
 	for _, part := range []string{"#trunks", "#calls", "#takeovers"} {
 		p.shows(part, "Not known")

@@ -45,3 +45,24 @@ func TestPlansSurviveTheFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSiteHasAMajorityOfTheMembersOrAllOfTheServers(t *testing.T) {
+	for _, o := range []Options{
+		{Sites: 2}, {Sites: 2, Separate: true}, {Sites: 2, Members: 3}, {Sites: 2, Servers: 2}, {Sites: 2, Servers: 3}, {Sites: 2, Servers: 9},
+		{Sites: 3}, {Sites: 3, Members: 5}, {Sites: 3, Members: 5, Separate: true},
+	} {
+		nodes, err := Plan(o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		members := map[string]int{}
+		for _, node := range nodes[:len(nodes[0].Members)] {
+			if members[node.Site]++; 2*members[node.Site] > len(node.Members) {
+				t.Errorf("with %+v, %q has a majority", o, node.Site)
+			}
+		}
+		if sites := (&Cluster{Nodes: nodes}).Options().Sites; sites != o.Sites || nodes[len(nodes)-1].Site == nodes[len(nodes)-2].Site {
+			t.Errorf("with %+v, the servers are in %d sites", o, sites)
+		}
+	}
+}

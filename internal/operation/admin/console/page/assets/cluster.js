@@ -5,9 +5,10 @@ import { bar, button, confirmed, count, element, fillTable, find, pill, update }
 /**
  * @typedef {{name: string, state: string, alive: boolean, server: boolean, member: boolean, store_leader: boolean,
  *   incarnation?: number, steady: boolean, calls: number, registrations: number, addresses: string[],
- *   inherited?: string[], self?: {lease_ms: number, build: string, serving: boolean, waiting?: string}}} ClusterNode
+ *   site?: string, rack?: string, inherited?: string[], self?: {lease_ms: number, build: string, serving: boolean, waiting?: string}}} ClusterNode
  * @typedef {{name: string, host: string, state: string, problem?: string, address?: string, owner?: string, epoch: number}} Trunk
- * @typedef {{nodes: ClusterNode[], trunks: Trunk[], majority: boolean, level: number, troubles?: unknown[], warnings?: string[]}} Status
+ * @typedef {{name: string, expendable: boolean, problem?: string}} Site
+ * @typedef {{nodes: ClusterNode[], sites?: Site[], trunks: Trunk[], majority: boolean, level: number, troubles?: unknown[], warnings?: string[]}} Status
  * @typedef {import("./api.js").Session} Session
  */
 
@@ -37,9 +38,11 @@ export function showCluster(status, session) {
   };
   update(find("#totals"), Object.entries(totals).map(([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value))));
 
+  showSites(status);
+
   const most = Math.max(1, ...nodes.map((node) => node.calls));
   fillTable(find("#nodes"), ["Node", "State", "Store", "Lease", "Calls", "Registrations", "Service addresses", ""], nodes.map((node) => [
-    element("strong", "", node.name),
+    element("span", "", element("strong", "", node.name), element("span", "faint", [node.site, node.rack].filter(Boolean).map((name) => ` ${name}`).join(""))),
     pill(node.state),
     node.store_leader ? "leader" : node.member ? "member" : "",
     lease(node),
@@ -56,6 +59,21 @@ export function showCluster(status, session) {
     element("strong", "", trunk.name), pill(trunk.state), element("span", "mono", trunk.host), element("span", "mono", trunk.address ?? ""),
     trunk.owner ?? "", String(trunk.epoch), element("span", "bad", trunk.problem ?? ""),
   ]), majority ? "No trunk is provisioned." : notKnown);
+}
+
+/** @param {Status} status */
+function showSites({ sites = [], nodes }) {
+  find("#with-sites").hidden = sites.length === 0;
+  fillTable(find("#sites"), ["Site", "Servers serving", "Calls", "If it were lost now", "Why"], sites.map((site) => {
+    const servers = nodes.filter((node) => node.server && node.site === site.name);
+    return [
+      element("strong", "", site.name),
+      String(servers.filter((node) => node.state === "serving").length),
+      count(servers.reduce((n, node) => n + node.calls, 0)),
+      site.expendable ? element("span", "pill good", "survived") : element("span", "pill bad", "not survived"),
+      site.problem ?? "",
+    ];
+  }), "");
 }
 
 /** @param {ClusterNode} node */

@@ -15,11 +15,11 @@ func TestTheDocumentedExampleApplies(t *testing.T) {
 	}
 	_, example, _ := strings.Cut(string(page), "```yaml\n")
 	example, _, _ = strings.Cut(example, "```")
-	file, err := YAML(saved(t, "example.yaml", strings.Replace(example, "music: hold.wav", "", 1)))
+	file, err := YAML(saved(t, "example.yaml", strings.NewReplacer("hold.wav", savedWAV(t), "hello.wav", savedWAV(t)).Replace(example)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, diff, err := directory.Open(nil).With(file.Change); err != nil || diff.Added != 9 {
+	if _, diff, err := directory.Open(nil).With(file.Change); err != nil || diff.Added != 11 {
 		t.Errorf("%+v, %v", diff, err)
 	}
 }

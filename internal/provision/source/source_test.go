@@ -108,8 +108,12 @@ func TestRefusalsGetTheirLines(t *testing.T) {
 	}
 }
 
+func savedWAV(t *testing.T) string {
+	return saved(t, "sound.wav", "RIFF\x00\x00\x00\x00WAVEfmt \x10\x00\x00\x00\x07\x00\x01\x00\x40\x1f\x00\x00\x40\x1f\x00\x00\x01\x00\x08\x00data\xff\xff\xff\xff"+strings.Repeat("\x80", 800))
+}
+
 func TestMusicComesFromAWAVFile(t *testing.T) {
-	wav := saved(t, "hold.wav", "RIFF\x00\x00\x00\x00WAVEfmt \x10\x00\x00\x00\x07\x00\x01\x00\x40\x1f\x00\x00\x40\x1f\x00\x00\x01\x00\x08\x00data\xff\xff\xff\xff"+strings.Repeat("\x80", 800))
+	wav := savedWAV(t)
 	file, err := YAML(saved(t, "f.yaml", "tenants:\n  - {name: a, domain: a.example, music: "+wav+"}\n"))
 	if err != nil {
 		t.Fatal(err)

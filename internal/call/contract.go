@@ -141,7 +141,7 @@ type (
 	Moved struct {
 		IP      netip.Addr
 		Planned bool
-		// LastAlive is when the lost holder stopped working, within half a second; zero if none was lost.
+		// LastAlive is when the lost holder stopped working, within half a second, or when a planned move began; else zero.
 		LastAlive time.Time
 		// RelayedUntil and Back are as in Adopted.
 		RelayedUntil, Back time.Time

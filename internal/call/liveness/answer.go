@@ -26,7 +26,7 @@ type Answer struct {
 	// Delay is for how long before Given a fault may have kept a callee's 200 from the cluster.
 	Delay time.Duration `cbor:"100,keyasint,omitempty" level:"1"`
 
-	late      *Arrival // That of a callee's 200, if it may not be the first copy.
+	arrival   *Arrival // That of a callee's 200, which may not be the first copy.
 	undated   bool     // Given is when the call took a callee's 200, and not yet when that arrived.
 	unsent    bool     // The 200 may be waiting for the store.
 	witnessed bool     // An anchor that was listening from Given on had the caller's first packet.
@@ -55,20 +55,23 @@ func (e *Evidence) AnswerArrived(a Arrival) {
 		return
 	}
 	e.Answer = Answer{Given: a.At, Shown: a.At, Delay: max(0, e.Answer.Delay-e.Answer.Given.Sub(a.At))}
-	if a.Late || a.Stream {
-		e.Answer.late = &a
-		e.allowForDelay()
-	}
+	e.Answer.arrival = &a
+	e.allowForDelay()
 }
 
-// allowForDelay finds the run of lapses that may have lost the first copies of a callee's 200.
+// allowForDelay finds the run of lapses that may have lost the first copies of a callee's 200. Of trouble whose beginning
+// nobody knows, it takes that to have come just after the callee last rang.
 func (e *Evidence) allowForDelay() {
-	a := e.Answer.late
+	a := e.Answer.arrival
 	if a == nil {
 		return
 	}
+	trouble, over := a.After, a.At.Add(-a.Calm)
+	if a.Late && over.Sub(txn.Latest(trouble.To, e.Back())) > txn.T1 {
+		trouble = Outage{e.rang, over}
+	}
 	missed := a.At
-	for _, l := range slices.Backward(append(slices.Clip(e.signal), lapse{Outage: a.After})) {
+	for _, l := range slices.Backward(append(slices.Clip(e.signal), lapse{Outage: trouble})) {
 		// The gaps between copies double, and the network may lose one more.
 		backOff := min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
 		if l.To.After(e.rang) && (a.Stream || missed.Sub(l.To) < backOff) {
@@ -78,9 +81,11 @@ func (e *Evidence) allowForDelay() {
 	e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(missed))
 }
 
-// Rang takes a callee's provisional response, of which it sends none after its 200.
+// Rang takes a callee's provisional response, of which it sends none after its 200. One that comes just after a fault may
+// be from before that.
 func (e *Evidence) Rang(a Arrival) {
-	if !e.Answered() && a.readAtOnce() && (!a.Stream || e.Back().Before(e.rang)) {
+	unhindered := e.Back().Before(e.rang) && (!a.Late || a.At.Add(-a.Calm).Before(e.rang))
+	if !e.Answered() && a.readAtOnce() && (unhindered || !a.Stream && !a.Late) {
 		raise(&e.rang, a.At)
 	}
 }

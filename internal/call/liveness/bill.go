@@ -112,9 +112,9 @@ func (e *Evidence) lostWithBye() loss {
 
 // echo returns when the last OPTIONS was made whose 200 counts, or zero.
 func (e *Evidence) echo() time.Time {
-	// A stack may keep the dialog until its BYE is answered.
+	// A stack may keep the dialog until its BYE is answered, which only a loss of touch can have held up.
 	a := e.bye.first()
-	if e.found(echoesAlways) || a != nil && e.Touch() != InTouch && !e.echoed.Before(e.Back()) && !e.Rerouted && !e.dates(a) {
+	if e.found(echoesAlways) || a != nil && e.Touch() != InTouch && !e.echoed.Before(txn.Latest(e.Back(), e.lost().at)) && !e.Rerouted && !e.dates(a) {
 		return time.Time{}
 	}
 	return e.echoed

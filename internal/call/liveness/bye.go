@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,12 +9,6 @@ import (
 )
 
 const (
-	// thirdCopy and fourthCopy are how long after a request those are sent (RFC 3261 §17.1.2.2).
-	thirdCopy, fourthCopy = 3 * txn.T1, 7 * txn.T1
-	// copySlack is how far an end's timer and the network may shift a copy, if one gap alone is to date a BYE.
-	copySlack = 50 * time.Millisecond
-	// runSlack is how far a gap may be off if two gaps in a row date it, which chance hardly gives.
-	runSlack = 350 * time.Millisecond
 	// tryingTime allows for the 200 ms in which an end responds to an INVITE (RFC 3261 §17.2.1), and a round trip.
 	tryingTime = 300 * time.Millisecond
 )
@@ -40,10 +35,17 @@ type Arrival struct {
 // readAtOnce reports whether At is not the time of a frozen machine's waking.
 func (a *Arrival) readAtOnce() bool { return !a.Late || a.Calm > 0 }
 
-// outlasted reports whether the end has shown, since whatever makes a request Late, that it is there and gets through.
+// outlasted reports whether the end has shown, since whatever makes a request Late, that it is there. It then made the request afterwards.
 func (e *Evidence) outlasted(a *Arrival) bool {
 	over := a.At.Add(-a.Calm - closeEnough)
-	return a.Calm > 0 && !a.Detoured && e.Touch() == InTouch && e.crossed.After(over) && (e.Seen.After(over) || a.InOrder)
+	if a.Calm == 0 || a.Detoured || e.Touch() != InTouch {
+		return false
+	}
+	if a.Stream { // A connection may go on backing off long after the audio is back.
+		return a.InOrder && e.tried.After(over) || e.crossed.After(over) && (e.Seen.After(over) || a.InOrder)
+	}
+	talked, _ := e.flowedUntil()
+	return e.Seen.After(over) || talked.Add(-unreportedStop).After(over)
 }
 
 // dates reports whether a request was sent when it arrived.
@@ -62,7 +64,7 @@ func (e *Evidence) dates(a *Arrival) bool {
 
 // bye is the evidence of the end's own leaving. Its times only fall.
 type bye struct {
-	// copies are the first three of its BYE to arrive, in that order.
+	// copies are the first keptCopies of its BYE to arrive, in that order.
 	copies []Arrival
 	// takenAt is when the call first had one.
 	takenAt time.Time
@@ -76,7 +78,7 @@ func (b *bye) add(a Arrival, now time.Time) {
 	lower(&b.takenAt, now)
 	if i, known := slices.BinarySearchFunc(b.copies, a.At, func(c Arrival, at time.Time) int { return c.At.Compare(at) }); !known {
 		b.copies = slices.Insert(b.copies, i, a)
-		b.copies = b.copies[:min(3, len(b.copies))]
+		b.copies = b.copies[:min(keptCopies, len(b.copies))]
 	}
 }
 
@@ -114,61 +116,14 @@ func (e *Evidence) sentBy(a *Arrival) time.Time {
 		return txn.Latest(e.Seen, e.tried)
 	case stalled: // Or it came at once. The middle halves the error.
 		return a.At.Add(-max(thirdCopy, a.At.Sub(e.Seen)) / 2)
-	case a.MayBeThird: // Likewise, and its audio may tell more.
-		return a.At.Add(-thirdCopy / 2)
+	case a.MayBeThird: // Likewise, unless its copies or its audio tell more.
+		return cmp.Or(e.bye.datedByCopies(), a.At.Add(-thirdCopy/2))
 	}
 	return a.At
 }
 
 // countsCopies reports whether the BYE's copies follow their timer.
 func (e *Evidence) countsCopies(a *Arrival) bool { return !a.Stream && !a.Detoured && !e.denied(a) }
-
-// tellingGaps are those between two copies of a BYE that say how old the earlier is. Every later one is T2.
-var tellingGaps = [...]struct{ gap, age time.Duration }{{txn.T1, 0}, {2 * txn.T1, txn.T1}, {thirdCopy, 0}, {4 * txn.T1, thirdCopy}}
-
-// datedByCopies returns when the BYE was first sent, if the gaps between its copies say so.
-func (b *bye) datedByCopies() (sent time.Time) {
-	first := b.first()
-	for _, g := range tellingGaps {
-		// A copy that was dated at a thaw is taken at once, and the next may follow by any gap.
-		if len(b.copies) > 1 && (b.gap(1)-g.gap).Abs() < copySlack && (first.readAtOnce() || g.gap == txn.T1 && b.takenAt.Sub(first.At) >= txn.T1) {
-			sent = first.At.Add(-g.age)
-		}
-	}
-	if sent.IsZero() && len(b.copies) == 3 && b.runs() {
-		sent = first.At
-	}
-	if txn.Due(b.disownedAt, sent.Add(-closeEnough)) { // The end had gone before, so the network made a copy.
-		return time.Time{}
-	}
-	return sent
-}
-
-// gap returns the time between a copy and the one before it.
-func (b *bye) gap(n int) time.Duration { return b.copies[n].At.Sub(b.copies[n-1].At) }
-
-// runs reports whether the copies so far are roughly as far apart as the first three.
-func (b *bye) runs() bool {
-	for n := 1; n < len(b.copies); n++ {
-		if (b.gap(n) - tellingGaps[n-1].gap).Abs() >= runSlack {
-			return false
-		}
-	}
-	return true
-}
-
-// lastTelling returns until when a copy may come that dates the BYE at or after the given time, or zero if none can.
-func (b *bye) lastTelling(least time.Time) (last time.Time) {
-	first := b.first()
-	mayRun := len(b.copies) < 3 && b.runs()
-	if mayRun && !first.At.Before(least) {
-		last = first.At.Add(thirdCopy + runSlack)
-	}
-	if g := tellingGaps[len(tellingGaps)-1]; len(b.copies) == 1 && first.readAtOnce() && !first.At.Add(-g.age).Before(least) {
-		last = first.At.Add(g.gap + closeEnough)
-	}
-	return last
-}
 
 // lostBefore returns the loss of touch that a BYE tells of, if it may be late.
 func (e *Evidence) lostBefore(a *Arrival) loss {

@@ -16,8 +16,8 @@ const (
 	byePatience = 2 * txn.T2
 	// twoCopies of a BYE come within so long, one of which may be lost.
 	twoCopies = 2*txn.T2 + txn.T1
-	// A presumption that adds less than presumedFreely to a bill is not worth a wait.
-	presumedFreely = 900 * time.Millisecond
+	// A presumption that adds less than presumedFreely to a bill is not worth a wait. The bill's start takes the rest of Precision.
+	presumedFreely = Precision - answerTrip
 	// askAgain is when a question to an anchor is taken for lost.
 	askAgain = time.Second
 	// copyQueued is how long a copy of a BYE may wait for its call, since all calls save at once after an outage.
@@ -122,8 +122,13 @@ func (w *Watch) HungUpAgain(a Arrival, now time.Time) {
 
 // copyDue returns until when to wait for a copy of a BYE that nothing else dates, or zero if that would add little to the bill.
 func (w *Watch) copyDue() time.Time {
-	least := w.knownWithoutEcho().Add(presumedFreely)
-	if a := w.bye.first(); a == nil || !w.countsCopies(a) || !w.hungUpAt().IsZero() || w.talking() || w.GoneBy.Before(least) {
+	a := w.bye.first()
+	if a == nil || !w.countsCopies(a) || w.dates(a) && !a.MayBeThird || w.talking() {
+		return time.Time{}
+	}
+	talked, _ := w.flowedUntil()
+	least := txn.Latest(w.Seen, talked, w.presumed()).Add(presumedFreely)
+	if w.GoneBy.Before(least) {
 		return time.Time{}
 	}
 	if last := w.bye.lastTelling(least); !last.IsZero() {

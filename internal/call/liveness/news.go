@@ -23,12 +23,12 @@ type summary struct {
 	lostAt, start time.Time // The start is zero until it is confirmed.
 	findings      finding
 
-	missing, flowing, talking bool
+	missing, flowing, talking, disowned bool
 }
 
 func (e *Evidence) summary() summary {
 	s := summary{touch: e.Touch(), lostAt: e.lost().at, findings: e.findings, missing: e.Missing(), flowing: e.audio.flowing(), talking: e.talking()}
-	if e.Confirmed() {
+	if s.disowned = !e.bye.disownedAt.IsZero(); e.Confirmed() {
 		s.start = e.Start()
 	}
 	return s
@@ -42,7 +42,7 @@ func (w *Watch) TakeNews() News {
 	found, sooner := was.missing && !is.missing, was.start.Sub(is.start)
 	return News{
 		Save: is.touch != was.touch || !is.lostAt.Equal(was.lostAt) || is.missing != was.missing || is.findings != was.findings ||
-			sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
+			is.disowned != was.disowned || sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
 		SaveNow: found && w.Seen.After(w.Back()) || was.start.IsZero() != is.start.IsZero() || sooner > txn.T1 ||
 			stopped && is.touch != InTouch,
 		Returned: found || is.touch == InTouch && was.touch != InTouch,

@@ -197,10 +197,14 @@ func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
 
 // Replied takes any response, and whether it says that the end is gone.
 func (w *Watch) Replied(seq uint32, gone bool) {
-	if w.pulse.replied(seq); w.probes.last.seq == seq && !gone {
+	if w.pulse.replied(seq); w.probes.last.seq == seq && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
 		raise(&w.tried, w.probes.last.at)
 	}
 }
+
+// AckedInOrder takes the ACK, on the end's present connection, for our response to its last request.
+// Like a response, it follows whatever that connection had held back.
+func (w *Watch) AckedInOrder() { raise(&w.tried, w.requestedAt) }
 
 // Tick notes that a probe has gone unanswered, if it has.
 func (w *Watch) Tick(now time.Time) {

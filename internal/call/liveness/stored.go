@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -89,6 +90,9 @@ func (s *Stored) Watch() Watch {
 	w := Watch{
 		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, echoed: s.Echoed, crossed: s.Crossed},
 		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
+	}
+	if !w.Answered() { // It had not answered the INVITE to which it last responded.
+		w.rang = cmp.Or(s.Crossed, s.Seen)
 	}
 	s.restoreSignal(&w.Evidence)
 	s.restoreAudio(&w.Evidence)

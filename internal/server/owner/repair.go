@@ -134,8 +134,11 @@ func (o *Owner) noteMoves(c *hosted) {
 		if address.Epoch > watched.epoch || !known && watched.epoch > 0 {
 			c.addresses[i].epoch = address.Epoch
 			// A move that the view skipped over counts as a fault.
-			planned := address.Planned && address.Epoch == watched.epoch+1
-			o.Loop.Post(func() { o.moved(c, call.Moved{IP: watched.ip, Planned: planned}) })
+			event := call.Moved{IP: watched.ip, Planned: address.Planned && address.Epoch == watched.epoch+1}
+			if event.Planned {
+				event.LastAlive = address.Handover.At
+			}
+			o.Loop.Post(func() { o.moved(c, event) })
 		} else if o.View.Leaving(watched.ip) && !watched.leaving && !o.Draining() {
 			c.addresses[i].leaving = true
 			o.Loop.Post(func() { o.moved(c, call.Moved{IP: watched.ip, Planned: true}) })

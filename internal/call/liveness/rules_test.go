@@ -1,0 +1,153 @@
+package liveness
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/media"
+)
+
+// heldThroughOutage returns a silent end that could not be heard from 20 s until the given time.
+func heldThroughOutage(until float64) *story {
+	s := &story{Watch: new(NewWatch(start))}
+	s.CalleeAnswered(start)
+	s.outage(20, until)
+	return s
+}
+
+// The end repeats its BYE for as long as the bill wants copies. The network loses one, and repeats another up to 1 s late.
+func TestNoStrayCopyDatesAByeTooLate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20000) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		left := 20 + 11*r.Float64()
+		var copies []float64
+		for _, age := range []float64{0, 0.5, 1.5, 3.5, 7.5, 11.5, 15.5, 19.5, 23.5} {
+			copies = append(copies, left+age+0.02*r.Float64())
+		}
+		lost, stray := r.IntN(2*len(copies)), copies[r.IntN(6)]+r.Float64()
+		if lost < len(copies) {
+			copies = slices.Delete(copies, lost, lost+1)
+		}
+		copies = slices.DeleteFunc(slices.Sorted(slices.Values(append(copies, stray))), func(c float64) bool { return c < 30.1 })
+		s := heldThroughOutage(30)
+		s.Leave(at(copies[0]))
+		s.hungUp(Arrival{At: at(copies[0]), Late: true, Calm: at(copies[0]).Sub(at(30)), After: Outage{at(20), at(30)}})
+		for _, next := range copies[1:] {
+			if s.Inquire(at(next), Ways{}); !s.DrawsCopy() {
+				break
+			}
+			s.again(next)
+		}
+		// Nothing tells the second copy from a first that is half a second later.
+		if end := s.Bill().End; end.At.Sub(at(left)) > Precision || end.Earliest.Sub(at(left)) > Precision {
+			t.Fatalf("seed %d: it left at %.2f, and is billed until %v for copies at %.2f", seed, left, end.At.Sub(start), copies)
+		}
+	}
+}
+
+func TestCalleeMayHaveAnsweredAtAnyTimeSinceItLastRangIfAFaultCameBetween(t *testing.T) {
+	for name, tell := range map[string]func(s *story) Arrival{
+		"the holder has forgotten the fault": func(s *story) Arrival {
+			s.outage(1.5, 22)
+			return Arrival{At: at(29)}
+		},
+		"only the holder knows of it, and not when it began": func(*story) Arrival {
+			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
+		},
+		"the same, and the call has changed hands": func(s *story) Arrival {
+			s.inherit()
+			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
+		},
+		"the network repeats a 180 after it": func(s *story) Arrival {
+			s.outage(1.5, 26)
+			s.Rang(Arrival{At: at(26.5), Late: true, Calm: time.Second / 2})
+			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
+		},
+	} {
+		s := &story{Watch: new(NewWatch(start))}
+		s.Rang(Arrival{At: at(1)})
+		a := tell(s)
+		s.CalleeAnswered(a.At)
+		s.AnswerArrived(a)
+		if earliest := s.Bill().Start.Earliest; earliest.After(at(1.5)) || earliest.Before(start) {
+			t.Errorf("%s: it answered at %v or later", name, earliest.Sub(start))
+		}
+	}
+}
+
+func TestEchoFromBeforeTheLossOfTouchCounts(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.answers(22)
+	s.AskedLightly(9, at(40))
+	s.Probed(9, Accepted, false, at(40))
+	s.Disconnect(at(41))
+	s.Leave(at(42))
+	if s.hungUp(Arrival{At: at(42), Stream: true, InOrder: true}); s.Bill().End.At.Before(at(40)) {
+		t.Errorf("it is billed until %v", s.Bill().End.At.Sub(start))
+	}
+}
+
+func TestTroubleThatEndedWhileTheEndTalkedDelaysNoBye(t *testing.T) {
+	s := &story{Watch: new(NewWatch(start))}
+	s.CalleeAnswered(start)
+	s.ExpectAudio(true, start)
+	s.audio(1, 1)
+	s.MoveAnchor(Outage{at(5), at(5.1)})
+	s.Leave(at(6))
+	s.hungUp(Arrival{At: at(6), Late: true, Calm: 3 * time.Second})
+	if s.Report(media.Report{At: at(6)}); s.Bill().End != Exactly(at(6)) {
+		t.Errorf("it is billed until %v", s.Bill().End.At.Sub(start))
+	}
+}
+
+func TestEndThatKnowsNoDialogIsSavedAsGone(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.answers(22)
+	s.clear(40)
+	s.TakeNews()
+	if s.Disowned(at(40)); !s.TakeNews().Save {
+		t.Error("an heir would bill it until our BYE")
+	}
+}
+
+func TestOnlyWhatPrecedesAByeOnItsConnectionShowsThatItWasNotHeldUp(t *testing.T) {
+	for until, tell := range map[float64]func(s *story, bye func()){
+		32: func(s *story, bye func()) {
+			s.Requested(Arrival{At: at(31), Stream: true, InOrder: true})
+			s.AckedInOrder()
+			bye()
+		},
+		20: func(s *story, bye func()) {
+			s.ask(31)
+			bye()
+			s.Replied(s.seq, false)
+		},
+	} {
+		s := heldThroughOutage(30)
+		tell(s, func() {
+			s.Leave(at(32))
+			s.hungUp(Arrival{At: at(32), Stream: true, InOrder: true})
+		})
+		if end := s.Bill().End.At; !end.Equal(at(until)) {
+			t.Errorf("it is billed until %v, and not %v s", end.Sub(start), until)
+		}
+	}
+}
+
+func TestCopiesDateAByeThatAMoveMayHaveDelayed(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.answers(22)
+	s.Leave(at(30))
+	s.hungUp(Arrival{At: at(30), MayBeThird: true})
+	for _, next := range []float64{30.5, 31.5} {
+		if s.Inquire(at(next), Ways{}); s.DrawsCopy() {
+			s.again(next)
+		}
+	}
+	if end := s.Bill().End; end != Exactly(at(30)) {
+		t.Errorf("it is billed until %v", end.At.Sub(start))
+	}
+}

@@ -10,6 +10,8 @@ import (
 const (
 	// answerTrip is the longest round trip that leaves a call's answer as it was given.
 	answerTrip = 250 * time.Millisecond
+	// strayTime is how long the network may keep a datagram.
+	strayTime = time.Second
 	// longestHoldUp is how long a server or a link may hold a 200 back without the call's hearing of a fault.
 	longestHoldUp = 5 * time.Second
 )
@@ -81,12 +83,16 @@ func (e *Evidence) allowForDelay() {
 	e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(missed))
 }
 
-// Rang takes a callee's provisional response, of which it sends none after its 200. One that comes just after a fault may
-// be from before that.
+// Rang takes a callee's provisional response, of which it sends none after its 200. The network may have kept one that
+// comes just after a lapse, in which that 200 was then lost.
 func (e *Evidence) Rang(a Arrival) {
-	unhindered := e.Back().Before(e.rang) && (!a.Late || a.At.Add(-a.Calm).Before(e.rang))
-	if !e.Answered() && a.readAtOnce() && (unhindered || !a.Stream && !a.Late) {
+	back := txn.Latest(e.Back(), a.After.To)
+	switch {
+	case e.Answered() || !a.readAtOnce():
+	case back.Before(e.rang) || !a.Stream && a.At.Sub(back) > strayTime:
 		raise(&e.rang, a.At)
+	case !a.Stream:
+		raise(&e.rang, a.At.Add(-strayTime))
 	}
 }
 

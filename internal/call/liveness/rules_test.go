@@ -62,9 +62,9 @@ func TestCalleeMayHaveAnsweredAtAnyTimeSinceItLastRangIfAFaultCameBetween(t *tes
 			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
 		},
 		"the network repeats a 180 after it": func(s *story) Arrival {
-			s.outage(1.5, 26)
-			s.Rang(Arrival{At: at(26.5), Late: true, Calm: time.Second / 2})
-			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
+			s.outage(1.5, 2.2)
+			s.Rang(Arrival{At: at(2.3), Late: true, Calm: closeEnough})
+			return Arrival{At: at(3), Late: true, Calm: 800 * time.Millisecond}
 		},
 	} {
 		s := &story{Watch: new(NewWatch(start))}

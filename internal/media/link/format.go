@@ -46,6 +46,10 @@ const (
 	// Probe asks for an Echo with the same number in Call. They measure the link, and have no anchors.
 	Probe
 	Echo
+	// Request asks an address's heir whether its last holder may go on relaying for the anchor To, whose Spec has the digest
+	// Call. Permit says yes. Both need level 2.
+	Request
+	Permit
 )
 
 // Detour says whether an entry may go back to the last holder of its address. It is the high half of a byte.

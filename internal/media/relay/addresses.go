@@ -106,6 +106,11 @@ func (r *Relay) Release(ip netip.Addr, heir ident.Incarnation) {
 		return
 	}
 	r.tenures[ip] = tenure{since: r.now(), released: r.routes.Load().ownEpoch(ip), heir: heir}
+	if span := r.permitTime(); span > 0 && heir != 0 {
+		for a := range r.anchors.On(ip) {
+			a.release(r.now() + span)
+		}
+	}
 	r.publishRoutes()
 	for a := range r.anchors.On(ip) {
 		if a.state != installed {

@@ -57,6 +57,7 @@ type anchor struct {
 	flowing  bool          // By its last report.
 	firstAt  time.Duration // When the first packet came to it after it was reopened.
 
+	permit     permit
 	allowance  allowance
 	reception  media.Reception
 	roundTrips packet.RoundTrips

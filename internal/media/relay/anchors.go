@@ -124,6 +124,7 @@ func (r *Relay) Install(spec media.Spec) error {
 		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
 	}
 	r.passReserve(a)
+	r.noteOrder(a)
 	if opens {
 		openAnchors.Inc()
 		r.busy.set(a.at, true)

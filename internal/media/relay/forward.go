@@ -19,7 +19,7 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		case lot.waitsFor(e):
 			return false
 		case !place.held && !place.yields(w.now):
-			return w.passOn(e, place) || w.handBack(e, place)
+			return w.keepWay(e, place) || w.passOn(e, place) || w.handBack(e, place)
 		case !place.held && w.offer(e, place):
 			return true
 		}

@@ -3,34 +3,45 @@ package relay
 import (
 	"time"
 
+	"stayline/internal/base/config"
+	"stayline/internal/cluster"
+	"stayline/internal/media"
 	"stayline/internal/media/link"
 )
 
 // A planned move of an address makes no gap. Every packet goes to its next holder, which hands back those for an
 // anchor that it has had no order for, and the last holder relays only these. So each packet passes one of the two,
 // and the first order that the next holder gets, be it an answer, a hold or a hang-up, ends the old anchor's work.
+// Between far servers, permits.go spares most packets the way there and back.
 const (
 	// overlapTime is how long packets are handed back, from when each server sees the move.
 	// The owners see it up to one round trip later, and may then be waiting for a save.
 	overlapTime, overlapTrips = 250 * time.Millisecond, 4
-	// yieldTime bounds the last holder's part, since it takes no more orders and its anchors grow stale.
-	yieldTime = time.Second
 )
 
 // handover is the planned move that began an address's epoch. The zero handover is none.
 type handover struct {
 	from  link.Peer // Unset if that was this server, or is fenced.
 	until time.Duration
+	// shared says that the last holder may relay beside the heir, with permits. Other anchors' audio goes on taking the way
+	// to it until settled, by when the heir should have its orders.
+	shared  bool
+	settled time.Duration
 }
 
 // follow notes how a place has changed since the routes before.
-func (p *place) follow(before *place, routes *routes, now, roundTrip time.Duration) {
+func (p *place) follow(before *place, routes *routes, address cluster.Address, now time.Duration) {
 	switch {
 	case before == nil:
 	case before.epoch == p.epoch:
 		p.handover = before.handover
 	case before.epoch+1 == p.epoch && p.planned:
-		p.handover = handover{before.holder, now + overlapTime + overlapTrips*roundTrip}
+		p.handover = handover{from: before.holder, until: now + overlapTime + overlapTrips*routes.roundTrip}
+		// One that could not serve the address would swallow the audio, and a cloud drops what is sent from an address that has left.
+		last := routes.view.Servers[before.holder.Incarnation]
+		if routes.permitTime > 0 && address.Refusals == 0 && last.Standing <= cluster.Steady && !last.Ends.Silent() && last.Mode != config.ModeHook {
+			p.handover.shared, p.handover.settled = true, now+routes.roundTrip+routes.permitTime
+		}
 	}
 	if !routes.view.Live(p.handover.from.Incarnation) {
 		p.handover.from = link.Peer{}
@@ -39,19 +50,34 @@ func (p *place) follow(before *place, routes *routes, now, roundTrip time.Durati
 
 // yields reports whether this server still relays for an address that it has released.
 func (p *place) yields(now time.Duration) bool {
-	if p.released == 0 || now-p.since >= yieldTime {
+	if p.released == 0 || now-p.since >= media.YieldTime {
 		return false
 	}
 	return p.epoch == p.released || p.epoch == p.released+1 && now < p.handover.until
 }
 
-// offer sends a packet for a released address to the heir, unless that has handed it back or there is none.
-func (w *worker) offer(e *link.Entry, p *place) (settled bool) {
-	heir := p.holder
+// heir is the next holder of a place that yields.
+func (r *routes) heir(p *place) link.Peer {
 	if p.epoch == p.released {
-		heir = w.routes.peer(p.heir)
+		return r.peer(p.heir)
 	}
-	if e.Detour == link.Spent || heir.Incarnation == 0 {
+	return p.holder
+}
+
+// keepWay sends Audio that has just been accepted to the last holder of its address, while that shares the work.
+func (w *worker) keepWay(e *link.Entry, p *place) (settled bool) {
+	if w.now >= p.handover.settled || p.handover.from.Incarnation == 0 || e.Kind != link.Audio || e.ToEpoch != 0 {
+		return false
+	}
+	e.ToEpoch = p.epoch - 1
+	w.servers.Send(p.handover.from, e)
+	return true
+}
+
+// offer sends a packet for a released address to the heir, unless that has handed it back, has given a permit, or is gone.
+func (w *worker) offer(e *link.Entry, p *place) (settled bool) {
+	heir := w.routes.heir(p)
+	if e.Detour == link.Spent || heir.Incarnation == 0 || w.permitted(e) {
 		return false
 	}
 	e.Detour, e.ToEpoch = link.Allowed, p.released+1

@@ -54,7 +54,7 @@ func TestAudioFlowsAtEveryStepOfAPlannedMove(t *testing.T) {
 
 func TestReleasedAnchorsStop(t *testing.T) {
 	for name, end := range map[string]func(s *site, x, z *server){
-		"the write never commits": func(*site, *server, *server) { time.Sleep(yieldTime) },
+		"the write never commits": func(*site, *server, *server) { time.Sleep(media.YieldTime) },
 		"the overlap is over": func(s *site, x, z *server) {
 			s.change(move(x.ip, z, true))
 			time.Sleep(overlapTime)
@@ -206,8 +206,8 @@ func TestAnAddressThatComesBackSoonTakesTheSourceThatItsCallHasStored(t *testing
 	}
 	x.Release(x.ip, y.config.Incarnation)
 	s.change(move(x.ip, y, true))
-	after(2*yieldTime, "the anchor is released", func() bool { return x.anchors.Get(a.spec.Anchor).state == released })
-	after(lingerTime-yieldTime, "the tenure is forgotten", func() bool { return len(x.tenures) == 0 })
+	after(2*media.YieldTime, "the anchor is released", func() bool { return x.anchors.Get(a.spec.Anchor).state == released })
+	after(lingerTime-media.YieldTime, "the tenure is forgotten", func() bool { return len(x.tenures) == 0 })
 	s.change(move(x.ip, x, true))
 	a.spec.Learnt = media.Learnt{Source: a.at(), SSRC: a.ssrc, Remote: a.spec.Remote}
 	a.reopenAt(x)

@@ -37,7 +37,7 @@ func TestAGiverPassesAudioOnUntilTheAddressIsDrawnAndReportsNoStop(t *testing.T)
 	x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Heard })
 	x.Release(x.ip, z.config.Incarnation)
 	releasedAt := clock.Now()
-	time.Sleep(yieldTime) // The write that moves the address is slow.
+	time.Sleep(media.YieldTime) // The write that moves the address is slow.
 	giver := func(to *server) func(*cluster.View) {
 		return func(view *cluster.View) {
 			address := view.Addresses[x.ip]

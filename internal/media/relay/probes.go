@@ -35,13 +35,14 @@ type probed struct {
 	starved bool
 }
 
-// probe sends the probes that are due.
+// probe sends the probes that are due, and the requests for permits.
 func (w *worker) probe() {
 	p := &w.relay.prober
 	if w.now < p.next {
 		return
 	}
 	p.next = w.now + link.BriskProbes - tick
+	w.requestPermits()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	servers, open := w.routes.view.Servers, w.relay.config.Gate.Open()

@@ -30,17 +30,20 @@ type routes struct {
 	places engine.ByIP[place]
 	own    ownPorts
 	made   time.Duration
+	// roundTrip is the longest to any server. permitTime is 0 where no permits are used.
+	roundTrip, permitTime time.Duration
 }
 
 func (r *Relay) publishRoutes() {
 	next, places := &routes{self: r.config.Incarnation, view: r.view}, map[netip.Addr]*place{}
 	before, now := cmp.Or(r.routes.Load(), &routes{}), r.now()
+	next.roundTrip, next.permitTime = time.Duration(r.prober.longest.Load()), r.permitTime()
 	for ip, address := range r.view.Addresses {
 		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(address.Holder)}
 		if r.lapsed[address.Holder] {
 			p.holder = link.Peer{}
 		}
-		p.follow(before.place(ip), next, now, time.Duration(r.prober.longest.Load()))
+		p.follow(before.place(ip), next, address, now)
 		places[ip] = p
 	}
 	for ip, t := range r.tenures {

@@ -134,7 +134,7 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 				w.route(e, &l.lot)
 				count++
 			} else {
-				w.probed(e)
+				w.heed(e)
 			}
 		}
 		if behind = !drained; drained {
@@ -143,4 +143,16 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		}
 	}
 	return count, behind, len(l.lot.parked) > 0
+}
+
+// heed takes an entry that is for the relay itself, and not for an end.
+func (w *worker) heed(e *link.Entry) {
+	switch e.Kind {
+	case link.Request:
+		w.answerRequest(e)
+	case link.Permit:
+		w.takePermit(e)
+	default:
+		w.probed(e)
+	}
 }

@@ -148,7 +148,7 @@ func (o *Orders) obey(order peer.ToHolder) {
 		if errors.Is(err, media.ErrFull) { // The owner asks again, and the end keeps its anchor.
 			o.OnFull(order.IP, err)
 		} else if order.Ticket != 0 && !errors.Is(err, media.ErrStale) {
-			o.answer(order, order.Install.Anchor, err)
+			o.confirm(order, err)
 		}
 	case order.Allocate != nil:
 		anchor, err := o.allocate(order.IP)
@@ -186,6 +186,18 @@ func (o *Orders) allocate(near netip.Addr) (anchor netip.AddrPort, err error) {
 		}
 	}
 	return anchor, err
+}
+
+// confirm answers an Install. The answer to one that stops audio lets a hold be confirmed, so it waits until the address's last
+// holder has stopped too.
+func (o *Orders) confirm(order peer.ToHolder, err error) {
+	spec, wait := order.Install, media.PermitTime(o.RoundTrip)
+	overlaps := o.View.Addresses[order.IP].Planned && o.Now().Sub(o.Addresses.InheritedAt(order.IP)) < media.YieldTime
+	if wait > 0 && overlaps && (spec.Breaks() != 0 || spec.Holds) {
+		o.Loop.After(wait, func() { o.answer(order, spec.Anchor, err) })
+	} else {
+		o.answer(order, spec.Anchor, err)
+	}
 }
 
 func (o *Orders) answer(order peer.ToHolder, anchor netip.AddrPort, err error) {

@@ -1,0 +1,164 @@
+package relay
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
+	"stayline/internal/media"
+	"stayline/internal/media/link"
+	"stayline/internal/media/packet"
+)
+
+const (
+	packetTime = 20 * time.Millisecond
+	// crossing is the way from one site to the other.
+	crossing = 2 * packetTime
+)
+
+// farSites has two servers in each of two sites. A call's anchors are at the first two, and about to move to the others.
+type farSites struct {
+	*site
+	old, heirs [2]*server
+	a, b       *end
+	// entrance is where the network delivers a's packets, since that can lag behind the holder.
+	entrance *server
+	lane     lane
+	// transits has the time that each packet of a took to reach b.
+	transits []time.Duration
+	spoken   map[uint16]time.Duration
+
+	mu   sync.Mutex
+	wire []inFlight
+	cut  bool
+}
+
+type inFlight struct {
+	due     time.Duration
+	deliver func()
+}
+
+func newFarSites(t *testing.T) *farSites {
+	f := &farSites{site: newSteppedSite(t), spoken: map[uint16]time.Duration{}}
+	f.old, f.heirs = [2]*server{f.server(), f.server()}, [2]*server{f.server(), f.server()}
+	for i, srv := range f.all {
+		srv.prober.longest.Store(int64(2 * crossing))
+		f.addLine(srv, ident.Endpoint{AddrPort: netip.AddrPortFrom(f.ip(60+i), 7000)})
+	}
+	f.change(func(v *cluster.View) { v.Level = level.Two })
+	f.a, f.b = f.call(f.old[0], f.old[1])
+	f.entrance = f.old[0]
+	return f
+}
+
+// addLine has the other servers send to one by way of a socket that holds back what comes from the other site.
+func (f *farSites) addLine(to *server, at ident.Endpoint) {
+	line := must(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(at.For(ident.MediaLink))))
+	f.t.Cleanup(func() { line.Close() })
+	f.change(func(v *cluster.View) {
+		v.Servers[to.config.Incarnation] = cluster.Server{Incarnation: to.config.Incarnation, Endpoint: at}
+	})
+	go func() {
+		for buffer := make([]byte, 1<<16); ; {
+			n, err := line.Read(buffer)
+			if err != nil {
+				return
+			}
+			bundle := slices.Clone(buffer[:n])
+			deliver := func() { _, _ = line.WriteToUDPAddrPort(bundle, to.config.Endpoint.For(ident.MediaLink)) }
+			f.mu.Lock()
+			if sender := ident.Incarnation(binary.BigEndian.Uint64(bundle[1:])); (sender-1)/2 == (to.config.Incarnation-1)/2 {
+				deliver()
+			} else if !f.cut {
+				f.wire = append(f.wire, inFlight{f.clock.now() + crossing, deliver})
+			}
+			f.mu.Unlock()
+		}
+	}()
+}
+
+// talk has a send for a time, and notes what b hears.
+func (f *farSites) talk(length time.Duration) {
+	for range length / packetTime {
+		f.mu.Lock()
+		for ; len(f.wire) > 0 && f.wire[0].due <= f.clock.now()+tick; f.wire = f.wire[1:] {
+			f.wire[0].deliver()
+		}
+		f.mu.Unlock()
+		f.clock.pass(0)
+		f.enter(link.Entry{Kind: link.Arrival, From: f.a.at(), To: f.a.spec.Anchor, Data: f.a.next()})
+		f.spoken[f.a.sequence] = f.clock.now()
+		f.clock.pass(tick) // A reopened anchor gathers.
+		f.enter()
+		f.clock.pass(0)
+		for data, _ := f.b.receive(tick); data != nil; data, _ = f.b.receive(tick) {
+			f.transits = append(f.transits, (f.clock.now() - f.spoken[packet.RTP(data).Sequence()]).Round(packetTime))
+		}
+		f.clock.elapsed.Add(int64(packetTime - tick))
+	}
+}
+
+func (f *farSites) enter(arrivals ...link.Entry) {
+	f.lane.receive = func(bool) ([]link.Entry, bool) { return arrivals, true }
+	w := newWorker(f.entrance.Relay)
+	w.begin()
+	w.serve(&f.lane)
+	w.finish(false)
+}
+
+// moveAddresses takes both addresses as far as the heirs' Hold.
+func (f *farSites) moveAddresses() {
+	f.talk(packetTime)
+	for i, old := range f.old {
+		old.Release(old.ip, f.heirs[i].config.Incarnation)
+	}
+	f.talk(2 * crossing)
+	for i, old := range f.old {
+		f.change(move(old.ip, f.heirs[i], true))
+		check(f.t, f.heirs[i].Hold(old.ip))
+	}
+}
+
+// The orders come late and one by one, and the network follows later still.
+func TestAMoveToAFarSiteDelaysNoPacketByMoreThanOneCrossing(t *testing.T) {
+	t.Parallel()
+	f := newFarSites(t)
+	f.moveAddresses()
+	f.talk(2 * crossing)
+	f.a.reopenAt(f.heirs[0])
+	f.talk(2 * crossing)
+	f.b.reopenAt(f.heirs[1])
+	f.talk(crossing)
+	f.entrance = f.heirs[0]
+	f.talk(4 * crossing)
+	if slices.Max(f.transits) > crossing || len(f.transits) != len(f.spoken) {
+		t.Errorf("%d packets were sent, and these are their times on the way: %v", len(f.spoken), f.transits)
+	}
+}
+
+func TestAFarHeirsOrderEndsTheOldAnchorWithinThePermitsTime(t *testing.T) {
+	for name, order := range map[string]func(*farSites){
+		"hold":                      func(f *farSites) { f.a.spec.Holds = true; f.a.reopenAt(f.heirs[0]) },
+		"hang-up":                   func(f *farSites) { f.heirs[0].Remove(f.a.spec.Anchor, f.a.spec.Call, f.a.spec.Epoch) },
+		"a cut that could hide one": func(f *farSites) { f.mu.Lock(); f.cut = true; f.mu.Unlock() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFarSites(t)
+			f.moveAddresses()
+			order(f)
+			f.talk(media.PermitTime(2*crossing) + packetTime)
+			heard := len(f.transits)
+			if f.talk(3 * crossing); len(f.transits) > heard {
+				t.Errorf("%d more packets came", len(f.transits)-heard)
+			}
+		})
+	}
+}

@@ -1,0 +1,128 @@
+package relay
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
+	"stayline/internal/media"
+	"stayline/internal/media/link"
+)
+
+// A packet that is offered to a far heir and handed back has crossed between the sites twice, and may do so at each of its
+// anchors. So the last holder keeps asking the heir for a permit for each anchor, and relays at once while it has one.
+// The heir gives it while it has had no order for the anchor, or only the same as the last holder's.
+
+// A request, and the permit that repeats it, hold the last holder's incarnation and the time at which it asked.
+const permitSize = 16
+
+// permit is an anchor's part in that.
+type permit struct {
+	digest uint32 // Of the Spec, in a move; else 0.
+	until  time.Duration
+}
+
+// digestOf leaves out what differs between holders and owners that do the same.
+func digestOf(spec media.Spec) uint32 {
+	spec.Epoch, spec.Owner, spec.Planned, spec.Unsaved = 0, 0, false, false
+	spec.Learnt, spec.Sending = media.Learnt{}, media.Sending{}
+	return crc32.ChecksumIEEE(codec.Encode(spec)) | 1
+}
+
+// permitTime is 0 where no permits are used.
+func (r *Relay) permitTime() time.Duration {
+	if r.view.Level < level.Two {
+		return 0
+	}
+	return media.PermitTime(time.Duration(r.prober.longest.Load()))
+}
+
+// release begins with a permit, since the heir can have had no order yet. An anchor that waits for audio gets none:
+// the order that ends the wait should act at once.
+func (a *anchor) release(until time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.permit = (permit{}); a.spec.Breaks() == 0 && !a.spec.Holds {
+		a.permit = permit{digestOf(a.spec), until}
+	}
+}
+
+// noteOrder is for each Install, by which the heir decides.
+func (r *Relay) noteOrder(a *anchor) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.permit = permit{}
+	if h := r.routes.Load().place(a.at.Addr()).handover; h.shared && r.now() < h.until {
+		a.permit.digest = digestOf(a.spec)
+	}
+}
+
+// permitted reports whether the last holder may relay for the port without an offer.
+func (w *worker) permitted(e *link.Entry) bool {
+	a := w.relay.anchorAt(e.To)
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return w.now < a.permit.until
+}
+
+// requestPermits asks for all the anchors of the addresses that this server has just released.
+func (w *worker) requestPermits() {
+	if w.routes.permitTime == 0 {
+		return
+	}
+	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.plain[:0], uint64(w.routes.self)), uint64(w.now))
+	for ip, p := range w.routes.places.All() {
+		if !p.yields(w.now) {
+			continue
+		}
+		heir := w.routes.heir(p)
+		for a := range w.relay.anchors.On(ip) {
+			a.mu.Lock()
+			request := link.Entry{Kind: link.Request, To: a.at, From: a.at, Call: a.permit.digest, Epoch: a.orders.epoch, Data: data}
+			a.mu.Unlock()
+			if request.Call != 0 && heir.Incarnation != 0 {
+				w.servers.Send(heir, &request)
+			}
+		}
+	}
+}
+
+// answerRequest sends the permit, or nothing.
+func (w *worker) answerRequest(e *link.Entry) {
+	if len(e.Data) < permitSize {
+		return
+	}
+	from := w.routes.peer(ident.Incarnation(binary.BigEndian.Uint64(e.Data)))
+	if p := w.routes.place(e.To.Addr()); from.Incarnation != 0 && p != nil && (!p.held || w.relay.anchors.Get(e.To).permits(e, p)) {
+		e.Kind = link.Permit
+		w.servers.Send(from, e)
+	}
+}
+
+// permits is for the heir's anchor, which may be nil.
+func (a *anchor) permits(request *link.Entry, p *place) bool {
+	if a == nil {
+		return true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.state != installed {
+		return a.state != resting
+	}
+	return p.handover.shared && a.permit.digest == request.Call && !older(request.Epoch, a.orders.epoch, a.orders.planned)
+}
+
+// takePermit counts from the request, so that a permit which was held up lasts no longer.
+func (w *worker) takePermit(e *link.Entry) {
+	if a := w.relay.anchors.Get(e.To); a != nil && len(e.Data) >= permitSize {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.permit.until = max(a.permit.until, time.Duration(binary.BigEndian.Uint64(e.Data[8:]))+w.routes.permitTime)
+	}
+}

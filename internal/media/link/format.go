@@ -50,6 +50,9 @@ const (
 	// Call. Permit says yes. Both need level 2.
 	Request
 	Permit
+	// Note tells how far the SRTP of the anchor To's end has been accepted. Query asks for such notes. Both need level 2.
+	Note
+	Query
 )
 
 // Detour says whether an entry may go back to the last holder of its address. It is the high half of a byte.

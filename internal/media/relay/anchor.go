@@ -33,19 +33,20 @@ type anchor struct {
 
 	mu sync.Mutex
 	// State and spec change under both Relay.mu and mu, so either is enough to read them.
-	state    state
-	announce bool // The end's next packet is news.
-	hasNews  bool
-	urgent   bool // The news is its SRTP sender's, for which the end's audio may wait.
-	reopened bool // It was another holder's, and has yet to take a packet from its end.
-	orders   orders
-	opened   uint64  // The count of Relay.changes from which it relays.
-	srtp     *keying // Nil for plain RTP.
-	quality  packet.Quality
-	order    order
-	ringing  ringing
-	heard    time.Duration // When the end's last packet came; 0 for never.
-	latch    latch.Latch
+	state       state
+	announce    bool // The end's next packet is news.
+	hasNews     bool
+	urgent      bool // The news is its SRTP sender's, for which the end's audio may wait.
+	reopened    bool // It was another holder's, and has yet to take a packet from its end.
+	orders      orders
+	opened      uint64  // The count of Relay.changes from which it relays.
+	srtp        *keying // Nil for plain RTP.
+	quality     packet.Quality
+	order       order
+	ringing     ringing
+	unsureUntil time.Duration // Its end's packets wait for a witness's answer until then.
+	heard       time.Duration // When the end's last packet came; 0 for never.
+	latch       latch.Latch
 
 	peerName netip.AddrPort // The first of its present peer's anchors. That end's streams stay the same when a drain moves it.
 	spec     media.Spec
@@ -91,8 +92,9 @@ func ordersOf(spec *media.Spec) orders {
 }
 
 type keying struct {
-	in  secure.Receiver
-	out secure.Sender
+	in   secure.Receiver
+	out  secure.Sender
+	name secure.EndName
 }
 
 func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, names *stream.Names) error {
@@ -135,13 +137,13 @@ func (a *anchor) relays(w *worker) bool {
 	return a.state == installed && a.opened <= w.changes
 }
 
-// gathers reports whether a packet from the end has to wait, because a backlog may be coming in.
+// gathers reports whether a packet from the end has to wait, because a backlog or a witness's answer may be coming in.
 func (a *anchor) gathers(w *worker) bool {
 	if a.reopened {
 		a.firstAt = cmp.Or(a.firstAt, w.now)
 		a.reopened = w.began < a.firstAt+gatherTime
 	}
-	return a.reopened
+	return a.reopened || w.now < a.unsureUntil
 }
 
 // setKeys changes nothing if it fails.
@@ -160,6 +162,7 @@ func (a *anchor) setKeys(spec *media.Spec, names *stream.Names) error {
 		a.keying = &keying{}
 	}
 	a.srtp = a.keying
+	a.srtp.name = local.Name()
 	a.srtp.in.SetKey(remote)
 	a.srtp.out.SetKey(local, names)
 	a.srtp.out.Follow(spec.Sending)

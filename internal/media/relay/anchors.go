@@ -126,6 +126,7 @@ func (r *Relay) Install(spec media.Spec) error {
 	r.passReserve(a)
 	r.noteOrder(a)
 	if opens {
+		r.recall(a)
 		openAnchors.Inc()
 		r.busy.set(a.at, true)
 	}

@@ -48,6 +48,7 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 			return nil
 		}
 		a.heedRestart()
+		a.tellWitnesses(w)
 	}
 	source, ssrc := a.latch.Source()
 	settled := a.latch.Settled()
@@ -69,6 +70,7 @@ func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packe
 			forged.Inc()
 			return nil
 		}
+		a.tellWitnesses(w)
 	}
 	if !a.latch.AdmitRTCP(from, p) {
 		strangers.Inc()

@@ -82,6 +82,7 @@ func (c *crew) turn(t *thread, active int) {
 	count, behind, parked := 0, false, false
 	t.polled = t.polled[:0]
 	t.begin()
+	t.sendQueries()
 	for i := t.number; i < len(c.lanes); i += active {
 		n, more, waits := t.serve(c.lanes[i])
 		count, behind, parked = count+n, behind || more, parked || waits

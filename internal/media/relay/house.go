@@ -35,6 +35,7 @@ func (r *Relay) keepHouse(ctx context.Context) {
 
 // sweep takes the relay's lock for one anchor at a time, so that no Install waits for all of it.
 func (r *Relay) sweep() {
+	r.chooseWitnesses()
 	for a := range r.anchors.All() {
 		a.prompted = 0
 		r.expire(a)

@@ -93,6 +93,7 @@ func TestAudioThatWaitedForARPIsDropped(t *testing.T) {
 		// Until the ring has heard that the neighbour is deleted, it sends to the address that it knows, and nothing waits.
 		if got, _ := b.receive(150 * time.Millisecond); got != nil && tries < 20 {
 			t.Log("a packet left at once")
+			time.Sleep(20 * time.Millisecond) // Else all tries are used up before the ring has heard.
 			continue
 		}
 		waited++

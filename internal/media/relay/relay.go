@@ -23,6 +23,7 @@ import (
 	"stayline/internal/media/engine"
 	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
+	"stayline/internal/media/secure"
 	"stayline/internal/media/stream"
 )
 
@@ -60,6 +61,7 @@ type Relay struct {
 	names      *stream.Names
 	prober     prober
 	hunger     starvation
+	witness    secure.Witness
 	stop       context.CancelFunc
 	stopped    chan struct{}
 
@@ -68,12 +70,15 @@ type Relay struct {
 	changes atomic.Uint64
 	// news holds anchors with something to report at once. When it is full, the next sweep finds them.
 	news chan *anchor
+	// queries holds anchors whose witnesses are to be asked. When it is full, they go without.
+	queries chan *anchor
 	// reserved wakes the goroutine that opens the ports of reserved anchors.
 	reserved chan struct{}
 
 	mu        sync.Mutex
 	closed    bool
 	view      *cluster.View
+	witnesses map[netip.Addr]witnesses
 	tenures   map[netip.Addr]tenure
 	lapsed    map[ident.Incarnation]bool     // See Await.
 	inherited map[netip.AddrPort]ident.Epoch // See passReserve.
@@ -106,7 +111,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 	}
 	r := &Relay{
 		config: c, timer: timer, stopped: make(chan struct{}), names: &stream.Names{Holder: c.Incarnation},
-		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
+		news: make(chan *anchor, 4096), queries: make(chan *anchor, 1<<14), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
 		inherited: map[netip.AddrPort]ident.Epoch{},
 	}

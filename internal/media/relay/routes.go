@@ -21,6 +21,7 @@ type place struct {
 	// confirmed says that the view names this server as the holder, so that epoch is this tenure's.
 	confirmed bool
 	handover  handover
+	witnesses [2]link.Peer
 }
 
 // routes is what packets need to know of the cluster. It is never changed once published.
@@ -49,6 +50,9 @@ func (r *Relay) publishRoutes() {
 	for ip, t := range r.tenures {
 		places[ip] = cmp.Or(places[ip], &place{})
 		places[ip].tenure = t
+		if chosen, found := r.witnesses[ip]; found {
+			places[ip].witnesses = [2]link.Peer{next.peer(cmp.Or(t.heir, chosen[0])), next.peer(chosen[1])}
+		}
 	}
 	next.places, next.own = engine.NewByIP(places), ownPortsOf(&r.config, r.view, maps.Keys(places))
 	next.made = now

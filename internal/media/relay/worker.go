@@ -43,6 +43,7 @@ type worker struct {
 	touched byte // Keeps warm's reads from being compiled away.
 	// What the packet in hand becomes when it is decrypted or made, and when it is encrypted.
 	plain, sealed [engine.MaxPayload]byte
+	note          [64]byte // For what goes to or from a witness.
 }
 
 func newWorker(r *Relay) *worker {
@@ -152,6 +153,10 @@ func (w *worker) heed(e *link.Entry) {
 		w.answerRequest(e)
 	case link.Permit:
 		w.takePermit(e)
+	case link.Note:
+		w.takeNote(e)
+	case link.Query:
+		w.answerQuery(e)
 	default:
 		w.probed(e)
 	}

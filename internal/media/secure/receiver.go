@@ -57,7 +57,7 @@ func (r *Receiver) SetKey(key Key) {
 }
 
 // Inherit takes the position that an earlier holder stored, and refuses the stream up to there. It follows SetKey.
-// What that holder received later is not known, and can be replayed until the end has sent something newer.
+// What that holder received later comes by CatchUp.
 func (r *Receiver) Inherit(position media.Position) {
 	r.position = position
 	if id := (streamID{position.Key, position.SSRC}); position.Key == r.current.digest {
@@ -74,8 +74,7 @@ func (r *Receiver) Inherit(position media.Position) {
 func (r *Receiver) Position() media.Position { return r.position }
 
 func (r *Receiver) publish(s *history) {
-	s.published = s.rtp.Highest
-	r.position = media.Position{SSRC: s.id.ssrc, Index: s.published, Key: s.id.key, Stamps: media.Stamps(s.stamps), RTCP: uint32(s.rtcp.Highest)}
+	s.published, r.position = s.rtp.Highest, s.position()
 }
 
 // Rest makes the Position exact if the end has fallen silent, since it would then send nothing that ends a replay at an

@@ -1,6 +1,9 @@
 package secure
 
-import "stayline/internal/media/packet"
+import (
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
 
 // maxKnown bounds the streams of one end: a new SSRC or key every second for an hour fits. Further ones are
 // refused, since the packets of a forgotten stream would be new again.
@@ -15,6 +18,10 @@ type history struct {
 	rtp, rtcp packet.Window
 	stamps    stamps
 	published uint64 // The index that was last given as the Position.
+}
+
+func (s *history) position() media.Position {
+	return media.Position{SSRC: s.id.ssrc, Index: s.rtp.Highest, Key: s.id.key, Stamps: media.Stamps(s.stamps), RTCP: uint32(s.rtcp.Highest)}
 }
 
 // streams remembers every stream of which an authentic packet has come.

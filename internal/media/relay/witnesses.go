@@ -1,0 +1,152 @@
+package relay
+
+import (
+	"encoding/binary"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
+	"stayline/internal/media/link"
+	"stayline/internal/media/secure"
+	"stayline/internal/server/plan"
+)
+
+// An end's SRTP position is saved only every few minutes, and what came since must not be accepted again after a move. So
+// the holder sends a note of each packet to the address's likely heir, and with several sites to a second witness, so that one is near and one far.
+//
+// A new holder asks all servers for their notes. Unless it was a witness itself, the end's packets wait for an answer.
+const (
+	// answerTime bounds that wait, for when no witness is left.
+	answerTime = 20 * time.Millisecond
+	// freshNote is the age up to which a note shows that this server was a witness to the last.
+	freshNote = 2 * time.Second
+	querySize = 16 // The asker's incarnation, and the end's name.
+)
+
+type witnesses [2]ident.Incarnation
+
+// chooseWitnesses runs at each sweep, since a takeover should not wait for it.
+func (r *Relay) chooseWitnesses() {
+	view, self := r.routes.Load().view, r.config.Incarnation
+	others := slices.DeleteFunc(view.SortedServers(), func(s cluster.Server) bool { return s.Fenced || s.Incarnation == self })
+	chosen := map[netip.Addr]witnesses{}
+	if view.Level >= level.Two && len(others) > 0 {
+		here := view.Servers[self].Place
+		next := func(role cluster.Role) cluster.Server { // Each server takes the one after it, which spreads the work.
+			best := role.Best(here, others)
+			return best[max(0, slices.IndexFunc(best, func(s cluster.Server) bool { return s.Incarnation > self }))]
+		}
+		heirs, near, far := plan.New(view).Heirs(self), next(cluster.AsHeir), next(cluster.AsFarBackup)
+		for ip := range view.Addresses {
+			heir := near
+			if i := slices.IndexFunc(heirs, func(h cluster.Heir) bool { return h.IP == ip }); i >= 0 {
+				heir = view.Servers[heirs[i].To]
+			}
+			pair := witnesses{heir.Incarnation}
+			for _, second := range [...]cluster.Server{near, far} {
+				if cluster.AsHeir.Rank(here, second.Place) != cluster.AsHeir.Rank(here, heir.Place) {
+					pair[1] = second.Incarnation
+				}
+			}
+			chosen[ip] = pair
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !maps.Equal(chosen, r.witnesses) {
+		r.witnesses = chosen
+		r.publishRoutes()
+	}
+}
+
+// tellWitnesses follows each SRTP or SRTCP packet that is accepted.
+func (a *anchor) tellWitnesses(w *worker) {
+	note := secure.Note{End: a.srtp.name, Position: a.srtp.in.Latest()}
+	entry := link.Entry{Kind: link.Note, To: a.at, From: a.at, Data: note.Append(w.note[:0])}
+	for _, to := range w.routes.place(a.at.Addr()).witnesses {
+		if to.Incarnation != 0 {
+			w.servers.Send(to, &entry)
+		}
+	}
+}
+
+// takeNote takes one that a holder has sent, or a witness's answer.
+func (w *worker) takeNote(e *link.Entry) {
+	note, ok := secure.ReadNote(e.Data)
+	if !ok {
+		return
+	}
+	w.relay.witness.Keep(note, w.now)
+	if a := w.relay.anchors.Get(e.To); a != nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.srtp != nil && a.srtp.name == note.End {
+			a.catchUp(note)
+			a.unsureUntil = 0
+		}
+	}
+}
+
+func (a *anchor) catchUp(note secure.Note) {
+	// At a new anchor some ends count afresh, and only timestamps that have never jumped tell that from a replay.
+	if !a.allocated || !note.Position.Stamps.Erratic {
+		a.srtp.in.CatchUp(note.Position)
+	}
+}
+
+// recall is for an anchor that opens, and whose end may have sent SRTP to another holder.
+func (r *Relay) recall(a *anchor) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.srtp == nil || r.view.Level < level.Two || a.allocated && a.spec.Learnt.Received.Key == 0 {
+		return
+	}
+	streams, at := r.witness.Recall(a.srtp.name)
+	for _, position := range streams {
+		a.catchUp(secure.Note{Position: position})
+	}
+	select {
+	case r.queries <- a:
+		if streams == nil || r.now()-at > freshNote {
+			a.unsureUntil = r.now() + idleWait + answerTime
+		}
+	default:
+	}
+}
+
+// sendQueries asks for the notes on the anchors that have opened since the last turn.
+func (w *worker) sendQueries() {
+	for {
+		select {
+		case a := <-w.relay.queries:
+			a.mu.Lock()
+			a.unsureUntil = min(a.unsureUntil, w.now+answerTime)
+			data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.note[:0], uint64(w.routes.self)), uint64(a.keying.name))
+			a.mu.Unlock()
+			for inc := range w.routes.view.Servers {
+				if to := w.routes.peer(inc); to.Incarnation != 0 {
+					w.servers.Send(to, &link.Entry{Kind: link.Query, To: a.at, From: a.at, Data: data})
+				}
+			}
+		default:
+			return
+		}
+	}
+}
+
+func (w *worker) answerQuery(e *link.Entry) {
+	if len(e.Data) < querySize {
+		return
+	}
+	to, name := w.routes.peer(ident.Incarnation(binary.BigEndian.Uint64(e.Data))), secure.EndName(binary.BigEndian.Uint64(e.Data[8:]))
+	streams, _ := w.relay.witness.Recall(name)
+	for _, position := range streams {
+		if note := (secure.Note{End: name, Position: position}); to.Incarnation != 0 {
+			w.servers.Send(to, &link.Entry{Kind: link.Note, To: e.To, From: e.To, Data: note.Append(w.note[:0])})
+		}
+	}
+}

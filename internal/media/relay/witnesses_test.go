@@ -1,0 +1,106 @@
+package relay
+
+import (
+	"bytes"
+	"testing"
+
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
+	"stayline/internal/media"
+)
+
+// secretCall has an end with SRTP at the first of four servers, of which the first two share a site.
+type secretCall struct {
+	*site
+	secret, plain *end
+	encrypt       func() (plain, sealed []byte)
+	recorded      [][]byte
+}
+
+// The other three, by their index. The plan deals the first's address to the last.
+const nearWitness, noWitness, farWitness = 1, 2, 3
+
+func newSecretCall(t *testing.T) *secretCall {
+	c := &secretCall{site: newSteppedSite(t)}
+	for _, name := range []string{"a", "a", "b", "b"} {
+		inc := c.server().config.Incarnation
+		c.change(func(v *cluster.View) {
+			entry := v.Servers[inc]
+			entry.Place.Site, v.Level = name, level.Two
+			v.Servers[inc] = entry
+		})
+	}
+	holder := c.all[0]
+	holder.chooseWitnesses()
+	remoteKey, phone := newKey()
+	localKey, _ := newKey()
+	c.secret, c.plain = c.call(holder, holder, func(a, _ *media.Spec) {
+		a.SRTP = media.SRTP{Suite: "AES_CM_128_HMAC_SHA1_80", RemoteKey: remoteKey, LocalKey: localKey}
+	})
+	c.encrypt = func() (plain, sealed []byte) {
+		plain = c.secret.next()
+		return plain, must(phone.EncryptRTP(nil, plain, nil))
+	}
+	for range 5 {
+		c.recorded = append(c.recorded, c.speak())
+	}
+	c.clock.pass(tick)
+	c.secret.spec.Learnt = holder.reported(t, c.secret.spec.Anchor, func(r media.Report) bool { return r.Heard }).Learnt
+	return c
+}
+
+// speak sends the end's next packet, which must be the next that the other end hears.
+func (c *secretCall) speak() []byte {
+	c.t.Helper()
+	plain, sealed := c.encrypt()
+	c.secret.send(sealed, c.secret.spec.Anchor)
+	for range answerTime/tick/maxHops + 2 {
+		if got, _ := c.clock.receive(c.plain.port); got != nil {
+			if !bytes.Equal(got, plain) {
+				c.t.Fatalf("heard %.12x, and not %.12x", got, plain)
+			}
+			return sealed
+		}
+	}
+	c.t.Fatal("heard nothing")
+	return nil
+}
+
+func (c *secretCall) lose(lost []int, heir int) {
+	for _, i := range lost {
+		c.all[i].gate.closed.Store(true)
+		c.change(fence(c.all[i]))
+	}
+	c.change(move(c.all[0].ip, c.all[heir], false))
+	c.secret.reopenAt(c.all[heir])
+	c.plain.reopenAt(c.all[heir])
+}
+
+func TestNothingOfATalkingEndCanBeReplayedAtAnHeir(t *testing.T) {
+	for name, fault := range map[string]struct {
+		lost []int
+		heir int
+	}{
+		"the expected heir":                {[]int{0}, farWitness},
+		"another heir":                     {[]int{0}, noWitness},
+		"the whole site lost":              {[]int{0, nearWitness}, noWitness},
+		"a last server that was a witness": {[]int{0, noWitness, farWitness}, nearWitness},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newSecretCall(t)
+			c.lose(fault.lost, fault.heir)
+			for _, sealed := range c.recorded {
+				c.secret.send(sealed, c.secret.spec.Anchor)
+			}
+			c.speak()
+		})
+	}
+}
+
+func TestAnEndIsHeardThoughNoWitnessIsLeft(t *testing.T) {
+	t.Parallel()
+	c := newSecretCall(t)
+	c.lose([]int{0, nearWitness, farWitness}, noWitness)
+	c.speak()
+}

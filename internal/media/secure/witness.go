@@ -1,0 +1,150 @@
+package secure
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+const (
+	// remembered is the least time for which a Witness keeps a stream that has stopped.
+	remembered = 5 * time.Minute
+	// maxWitnessed bounds the ends that it takes in that time, and streamsKept the streams of each.
+	maxWitnessed, streamsKept = 1 << 18, 8
+)
+
+// EndName is what servers call an end's SRTP. It is made from the key that we send with, since no other end has that.
+type EndName uint64
+
+// Name returns the name of the end that is sent to with the key.
+func (k Key) Name() EndName {
+	sum := sha256.Sum256([]byte(k.key + k.salt))
+	return EndName(binary.BigEndian.Uint64(sum[:]))
+}
+
+// Note says how far one of an end's streams has been accepted.
+type Note struct {
+	End      EndName
+	Position media.Position
+}
+
+const (
+	noteSize = 45
+
+	stampsKnown, stampsErratic = 1, 2
+)
+
+// Append encodes the note.
+func (n *Note) Append(b []byte) []byte {
+	p, order := &n.Position, binary.BigEndian
+	b = order.AppendUint64(order.AppendUint64(order.AppendUint64(b, uint64(n.End)), p.Index), p.Stamps.Spent)
+	for _, word := range [...]uint32{p.Key, p.SSRC, p.RTCP, p.Stamps.Newest, p.Stamps.Floor} {
+		b = order.AppendUint32(b, word)
+	}
+	var flags byte
+	if p.Stamps.Known {
+		flags |= stampsKnown
+	}
+	if p.Stamps.Erratic {
+		flags |= stampsErratic
+	}
+	return append(b, flags)
+}
+
+// ReadNote decodes one.
+func ReadNote(b []byte) (_ Note, ok bool) {
+	if len(b) < noteSize {
+		return Note{}, false
+	}
+	order := binary.BigEndian
+	return Note{EndName(order.Uint64(b)), media.Position{
+		Index: order.Uint64(b[8:]), Key: order.Uint32(b[24:]), SSRC: order.Uint32(b[28:]), RTCP: order.Uint32(b[32:]),
+		Stamps: media.Stamps{
+			Spent: order.Uint64(b[16:]), Newest: order.Uint32(b[36:]), Floor: order.Uint32(b[40:]),
+			Known: b[44]&stampsKnown != 0, Erratic: b[44]&stampsErratic != 0,
+		},
+	}}, true
+}
+
+// Latest returns the exact position of the stream whose packet was last accepted.
+func (r *Receiver) Latest() media.Position { return r.streams.latest.position() }
+
+// CatchUp refuses a stream up to where another holder has accepted it.
+func (r *Receiver) CatchUp(told media.Position) {
+	s, room := r.streams.get(streamID{told.Key, told.SSRC})
+	if !room {
+		return
+	}
+	if told.Stamps.Known && (!s.rtp.Started() || isBeyond(told, s.position())) {
+		s.rtp, s.stamps = packet.SpentUpTo(told.Index), stamps(told.Stamps)
+	}
+	if uint64(told.RTCP) > s.rtcp.Highest {
+		s.rtcp = packet.SpentUpTo(uint64(told.RTCP))
+	}
+	r.streams.keep(s)
+}
+
+// isBeyond reports whether a stream's RTP reached one position after another. A restart takes its index back.
+func isBeyond(a, b media.Position) bool {
+	switch {
+	case a.Stamps.Spent != b.Stamps.Spent:
+		return a.Stamps.Spent > b.Stamps.Spent
+	case a.Stamps.Floor != b.Stamps.Floor:
+		return int32(a.Stamps.Floor-b.Stamps.Floor) > 0
+	}
+	return a.Index > b.Index
+}
+
+// Witness keeps other servers' notes for whoever takes their anchors over. The zero Witness is ready, for any goroutine.
+type Witness struct {
+	mu           sync.Mutex
+	young, older map[EndName]*witnessed
+	turned       time.Duration
+}
+
+type witnessed struct {
+	at      time.Duration
+	streams []media.Position
+}
+
+// Keep takes a note.
+func (w *Witness) Keep(note Note, now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.young == nil || now-w.turned > remembered || len(w.young) >= maxWitnessed {
+		w.young, w.older, w.turned = map[EndName]*witnessed{}, w.young, now
+	}
+	end := w.young[note.End]
+	if end == nil {
+		if end = w.older[note.End]; end == nil {
+			end = new(witnessed)
+		}
+		w.young[note.End] = end
+	}
+	told := note.Position
+	end.at = now
+	switch i := slices.IndexFunc(end.streams, func(p media.Position) bool { return p.Key == told.Key && p.SSRC == told.SSRC }); {
+	case i < 0:
+		end.streams = append(end.streams[max(0, len(end.streams)+1-streamsKept):], told)
+	case !isBeyond(end.streams[i], told):
+		end.streams[i] = told
+	}
+}
+
+// Recall returns an end's positions, and when the last note came.
+func (w *Witness) Recall(name EndName) (streams []media.Position, at time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	end := w.young[name]
+	if end == nil {
+		if end = w.older[name]; end == nil {
+			return nil, 0
+		}
+	}
+	return slices.Clone(end.streams), end.at
+}

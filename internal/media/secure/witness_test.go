@@ -1,0 +1,44 @@
+package secure
+
+import (
+	"testing"
+	"testing/quick"
+
+	"stayline/internal/media"
+)
+
+func TestANoteIsReadAsItWasWritten(t *testing.T) {
+	same := func(note Note) bool {
+		data := note.Append(nil)
+		read, ok := ReadNote(data)
+		_, short := ReadNote(data[1:])
+		return ok && read == note && !short
+	}
+	if err := quick.Check(same, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALateNoteTakesNothingBack(t *testing.T) {
+	end, holder := phone(usual), heirOf(media.Position{})
+	var packets [][]byte
+	var notes []Note
+	for n := range 100 {
+		packets = append(packets, must(end.EncryptRTP(nil, timed(n), nil)))
+		holder.RTP(nil, packets[n])
+		notes = append(notes, Note{1, holder.Latest()})
+	}
+	var witness Witness
+	witness.Keep(notes[98], 0)
+	witness.Keep(notes[50], 0)
+	witness.Keep(Note{End: 2}, remembered+1)
+	kept, _ := witness.Recall(1)
+	heir := heirOf(holder.Position())
+	heir.CatchUp(kept[0])
+	heir.CatchUp(notes[10].Position)
+	for n, p := range packets {
+		if plain, _ := heir.RTP(nil, p); (plain != nil) != (n == 99) {
+			t.Errorf("packet %d accepted: %v", n, plain != nil)
+		}
+	}
+}

@@ -39,6 +39,8 @@ type Config struct {
 	Interface string
 	// Music returns 8 kHz samples without blocking, or nil for the built-in music. It may be nil.
 	Music func(name string) []int16
+	// Heirs says who would get this server's addresses if it were lost. It may be nil.
+	Heirs func(*cluster.View) []cluster.Heir
 	// OnReport is called from one goroutine, and must not block.
 	OnReport func(media.Report)
 	// Pulse, if set, is called by the first audio thread at each of its turns, and so at least every idleWait.

@@ -12,7 +12,6 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/media/link"
 	"stayline/internal/media/secure"
-	"stayline/internal/server/plan"
 )
 
 // An end's SRTP position is saved only every few minutes, and what came since must not be accepted again after a move. So
@@ -40,7 +39,11 @@ func (r *Relay) chooseWitnesses() {
 			best := role.Best(here, others)
 			return best[max(0, slices.IndexFunc(best, func(s cluster.Server) bool { return s.Incarnation > self }))]
 		}
-		heirs, near, far := plan.New(view).Heirs(self), next(cluster.AsHeir), next(cluster.AsFarBackup)
+		var heirs []cluster.Heir
+		if r.config.Heirs != nil {
+			heirs = r.config.Heirs(view)
+		}
+		near, far := next(cluster.AsHeir), next(cluster.AsFarBackup)
 		for ip := range view.Addresses {
 			heir := near
 			if i := slices.IndexFunc(heirs, func(h cluster.Heir) bool { return h.IP == ip }); i >= 0 {

@@ -17,13 +17,15 @@ type secretCall struct {
 	recorded      [][]byte
 }
 
-// The other three, by their index. The plan deals the first's address to the last.
+// The other three, by their index. The last is the heir that the first expects.
 const nearWitness, noWitness, farWitness = 1, 2, 3
 
 func newSecretCall(t *testing.T) *secretCall {
 	c := &secretCall{site: newSteppedSite(t)}
 	for _, name := range []string{"a", "a", "b", "b"} {
-		inc := c.server().config.Incarnation
+		inc := c.server(func(config *Config) {
+			config.Heirs = func(*cluster.View) []cluster.Heir { return []cluster.Heir{{IP: c.ip(11), To: farWitness + 1}} }
+		}).config.Incarnation
 		c.change(func(v *cluster.View) {
 			entry := v.Servers[inc]
 			entry.Place.Site, v.Level = name, level.Two

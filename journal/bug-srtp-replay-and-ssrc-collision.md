@@ -12,4 +12,4 @@
 
 **Cost.** An encrypted end that pauses costs at most one save in 10 s.
 
-**What remains.** Between a move and a talking end's next packet, the stretch since the stored position can be replayed once from the end's own IP address. That is [still open](bug-srtp-replay-of-a-talking-end.md).
+**What remained.** Between a move and a talking end's next packet, the stretch since the stored position could be replayed once from the end's own IP address. That was [closed later](bug-srtp-replay-of-a-talking-end.md).

@@ -1,10 +1,8 @@
-# The SRTP of an end that was talking can be replayed just after a move
-
-**Open.**
+# The SRTP of an end that was talking could be replayed just after a move
 
 **Found by** a model that read the manual against the brief and had written neither. It is what [an earlier fix](bug-srtp-replay-and-ssrc-collision.md) left.
 
-**How it shows.** Somebody who has recorded an end's packets, and sends from its IP address, can have up to 5 minutes of them accepted once more by a new holder. That ends with the end's next packet, usually within 20 ms. Nothing is decrypted.
+**How it showed.** Somebody who had recorded an end's packets, and sent from its IP address, could have up to 5 minutes of them accepted once more by a new holder. That ended with the end's next packet, usually within 20 ms. Nothing was decrypted.
 
 **Cause.** The holder's position is stored only every 16,384 packets, and when the end falls silent.
 
@@ -20,4 +18,24 @@ rises with the holder's clock needs no saves, but fails for ends whose timestamp
 
 [One outgoing stream](one-stream.md) was expected to end this too, and does not: we can reserve the indexes that we send, but the end chooses its own.
 
-**Test.** `TestNothingOfATalkingEndCanBeReplayedAtAnHeir`, under the build tag `open`.
+**Fix.** The position needs no save, only a survivor. The holder sends a note of each accepted packet over the audio link to a witness, which is the address's likely heir. With several sites there is a second, so that one is near and one far.
+A new holder asks all servers for their notes, so it need not be the expected one, and the anchor may be a new one on a fixed address. Unless it was a witness itself, the end's packets wait for the first answer, for 20 ms at most.
+The notes cover each SSRC, and SRTCP too. They state only what has been accepted, so no honest packet is refused. They need level 2.
+
+A line of timestamps against the holder's monotonic clock was weighed again, since it needs no notes. It would silence an end whose timestamps stand still during a pause.
+
+**The least window.** Take a system that relays a packet without waiting for another server, and whose heir accepts an honest end's packet that no holder has had.
+Let *t* be the last time at which the holder sent anything that a survivor receives, and *p* a packet that the end sends after *t*.
+
+1. In one run the holder accepts *p*, relays it and dies. The end falls silent, and an attacker sends *p* to the heir.
+2. In another the holder dies at *t*. The network delays *p*, and delivers it to the heir at that same moment.
+
+Every survivor has the same inputs in both runs, so the heir does the same in both. It must accept *p* in the second, and so it accepts the replay in the first. No such system can refuse what was accepted after *t*.
+To drop the first condition would put a round trip into every packet's way, and stop a call whenever the link to a witness does. To drop the second would add to every takeover's silence, by as much as the holder might have accepted.
+
+A note leaves within 3 ms of its packet, so after a crash the window here is one packet of each stream. After a cut it is what the holder accepted until its lease ended, and the argument allows no less.
+
+**What is left beyond that.** The argument counts any survivor, and the notes go to two. If the holder and its witnesses are lost together, or no answer comes in 20 ms, the heir has the stored position until a note arrives or the end speaks.
+Notes to all servers would close that, at the cost of a message for each server with every packet.
+
+**Test.** `TestNothingOfATalkingEndCanBeReplayedAtAnHeir`.

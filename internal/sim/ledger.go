@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"stayline/internal/ledger"
+	files "stayline/internal/sounds"
+	"stayline/internal/voicemail/mailbox"
 )
 
 // ledgerLog is an incarnation's replica.Log. The ledger's State and Session are the real ones. Its four lanes overtake
@@ -91,6 +93,9 @@ func (l *ledgerLog) commit(batch []byte, commands []any) []byte {
 	check := w.judge.applying(l.incarnation, commands)
 	result := w.store.ledger.Apply(0, batch)
 	check()
+	if len(w.store.notes(files.DraftPrefix).Notes)+len(w.store.notes(mailbox.LampPrefix).Notes) > 0 {
+		w.store.tendMailboxes()
+	}
 	if w.mishap(0.02) {
 		w.after(w.between(0, lateCommit), func() {
 			check := w.judge.applying(l.incarnation, nil)

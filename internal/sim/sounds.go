@@ -10,6 +10,7 @@ import (
 	"stayline/internal/media/keypad"
 	"stayline/internal/media/packet"
 	"stayline/internal/media/spoken"
+	files "stayline/internal/sounds"
 )
 
 // The model of an anchor that plays prompts, collects digits and records. The digits pass through the real listener.
@@ -190,6 +191,9 @@ func (r *relay) cutChunk(a *anchor) {
 
 // recorded returns where a file ends, and how much of it is in stored chunks.
 func (w *world) recorded(file string) (end, audio time.Duration) {
+	if sealed, is := files.ParseName(file); is {
+		file = sealed.ID.String()
+	}
 	chunks := slices.DeleteFunc(slices.Clone(w.sounds.chunks), func(c media.Chunk) bool { return c.File != file })
 	slices.SortFunc(chunks, func(a, b media.Chunk) int { return int(a.Offset - b.Offset) })
 	for _, c := range chunks {

@@ -13,7 +13,7 @@ import (
 const (
 	// DraftPrefix and an ID make the key of a draft. Its value says what the recording is for.
 	DraftPrefix = "sound/draft/"
-	// FilePrefix and a file's name make the key of a note that keeps the file. Its value is the key of the note that uses it.
+	// FilePrefix and a file's name make the key of a note that keeps the file. Its value is an Entry.
 	FilePrefix = "sound/file/"
 	// ChangesKey counts the changes to those notes, so that a member need not read them to know that there were none.
 	ChangesKey = "sound/changes"
@@ -39,15 +39,36 @@ func Discard(txn *notes.Txn, id ID) {
 // Keep makes a transaction name a file in place of its draft, for the note with the given key.
 func Keep(txn *notes.Txn, file File, user string) {
 	Discard(txn, file.ID)
-	change(txn, file, []byte(user))
+	change(txn, file, append(Entry{onMembers}, user...))
 }
 
 // Forget makes a transaction give up a file.
 func Forget(txn *notes.Txn, file File) { change(txn, file, nil) }
 
-func change(txn *notes.Txn, file File, user []byte) {
-	txn.Put = append(txn.Put, notes.Note{Key: FilePrefix + file.Name(), Value: user})
+func change(txn *notes.Txn, file File, entry Entry) {
+	txn.Put = append(txn.Put, notes.Note{Key: FilePrefix + file.Name(), Value: entry})
 	txn.Add = append(txn.Add, notes.Addend{Key: ChangesKey, N: 1})
+}
+
+// Entry is a byte that says where a file is kept, and the key of the note that uses the file.
+type Entry []byte
+
+const (
+	onMembers = 'm'
+	inBucket  = 'b'
+)
+
+// InBucket reports whether the file has been moved to S3.
+func (e Entry) InBucket() bool { return e[0] == inBucket }
+
+// User returns the key of the note that uses the file.
+func (e Entry) User() string { return string(e[1:]) }
+
+// Moved says that a file is in S3, so that members give up their copies. It fails if the file has been forgotten.
+func Moved(file File, was Entry) notes.Txn {
+	txn := notes.Txn{If: []notes.Condition{{Key: FilePrefix + file.Name(), Value: was}}}
+	change(&txn, file, append(Entry{inBucket}, was.User()...))
+	return txn
 }
 
 // Name says all of a file, so that two seals of one recording never overwrite each other, and any copy can be checked.

@@ -26,6 +26,7 @@ import (
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/recent"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/voicemail/mailbox"
 )
 
 // Store keeps subscriptions and mailboxes. It applies one server's writes in order, and calls done from any goroutine.
@@ -38,6 +39,8 @@ type Store interface {
 	// PutMailbox deletes for an empty summary.
 	PutMailbox(key, summary string, done func(error))
 	Mailbox(key string, done func(summary string, err error))
+	// Voicemail reads one of the cluster's own mailboxes.
+	Voicemail(box mailbox.Box, done func(mailbox.State, error))
 	// PutErrand deletes for a nil value.
 	PutErrand(key string, value []byte, done func(error))
 	// Errands returns a page of every server's, with the cursor of the next page or "".

@@ -204,7 +204,7 @@ func (n *notifier) changed(t topic) {
 func (n *notifier) read(l *lamp) {
 	l.reads++
 	read := l.reads
-	n.Store.Mailbox(mailboxKey(n.Directory(), l.topic.Phone), func(summary string, err error) {
+	n.readMailbox(l.topic.Phone, func(summary string, err error) {
 		n.Loop.Post(func() {
 			switch {
 			case l.reads != read || len(l.watchers) == 0:

@@ -25,6 +25,7 @@ import (
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/siptest"
+	"stayline/internal/voicemail/mailbox"
 )
 
 const (
@@ -48,6 +49,7 @@ type world struct {
 
 	stored    map[netip.Addr]map[string][]byte
 	mailboxes map[string]string
+	voicemail mailbox.State
 	errands   map[string][]byte
 	writes    int
 }

@@ -7,8 +7,8 @@ import (
 	"stayline/internal/sounds"
 )
 
-// MailPrefix and a recording make the key of a Mail.
-const MailPrefix = "mail/"
+// Shortest is the least sound that makes a message of a call that was hung up.
+const Shortest = 500 * time.Millisecond
 
 // Draft is a recording for a mailbox that has begun.
 type Draft struct {
@@ -19,6 +19,8 @@ type Draft struct {
 	Greeting bool   `cbor:"4,keyasint,omitempty" level:"2"`
 	From     string `cbor:"5,keyasint,omitempty" level:"2"`
 	FromName string `cbor:"6,keyasint,omitempty" level:"2"`
+	// Upload says that the sound comes by the API and from no call. It is discarded once it is old.
+	Upload bool `cbor:"7,keyasint,omitempty" level:"2"`
 }
 
 // ReadDraft reads a note under sounds.DraftPrefix.
@@ -27,7 +29,7 @@ func ReadDraft(note notes.Note) *Draft { return decode[Draft](note.Value) }
 // Begin must be done before the first chunk is recorded. It fails if the store for sound is unavailable. For a message it
 // also fails if the mailbox has room messages, or the tenant's sound takes quota bytes. One that has begun is never refused.
 func (d Draft) Begin(room int, quota int64) (txn notes.Txn) {
-	if !d.Greeting {
+	if !d.Greeting && !d.Upload {
 		txn.If = []notes.Condition{
 			{Key: d.Box.key(totalPart), Test: notes.Below, N: int64(room)},
 			{Key: UsedKey(d.Box.Tenant), Test: notes.Below, N: quota},
@@ -51,13 +53,14 @@ func (d Draft) Discard() (txn notes.Txn) {
 func (d Draft) Deliver(file sounds.File) notes.Txn {
 	m := Message{Box: d.Box, File: file, At: d.At, From: d.From, FromName: d.FromName}
 	txn := m.Add()
-	txn.Put = append(txn.Put, notes.Note{Key: m.mailKey(), Value: encode(&Mail{Message: m.Key()})})
+	txn.Put = append(txn.Put, Mail{Message: m.Key(), Due: d.At}.note())
 	return txn
 }
 
-// Mail says that a message is still to be sent by e-mail, if its mailbox has an address.
-type Mail struct {
-	Message string    `cbor:"1,keyasint" level:"2"` // Its key.
-	Tries   int       `cbor:"2,keyasint,omitempty" level:"2"`
-	Due     time.Time `cbor:"3,keyasint,omitzero" level:"2"`
+// Close ends a draft whose call has ended. The file is zero if nothing was recorded.
+func (d Draft) Close(file sounds.File) notes.Txn {
+	if d.Greeting || d.Upload || file.Length() < Shortest {
+		return d.Discard()
+	}
+	return d.Deliver(file)
 }

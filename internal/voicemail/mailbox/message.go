@@ -38,8 +38,6 @@ func (m Message) Key() string {
 	return fmt.Sprintf("%s%013d-%s", m.Box.Messages(), m.At.UnixMilli(), m.File.ID)
 }
 
-func (m Message) mailKey() string { return MailPrefix + m.File.ID.String() }
-
 // Next asks for a folder's oldest message after the one with the given key, or for its oldest of all if that is empty.
 func (b Box) Next(folder Folder, after string) notes.Query {
 	return notes.Query{Prefix: b.Messages(), From: after + "\x00", Limit: 1, Begins: []byte{byte(folder)}}
@@ -95,7 +93,7 @@ func (m Message) Move(to Folder) notes.Txn {
 // Delete fails if the message has been moved or deleted since it was read.
 func (m Message) Delete() notes.Txn {
 	txn := m.remove()
-	txn.Put = []notes.Note{{Key: m.Key()}, {Key: m.mailKey()}}
+	txn.Put = []notes.Note{{Key: m.Key()}}
 	sounds.Forget(&txn, m.File)
 	return txn
 }

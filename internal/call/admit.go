@@ -94,7 +94,12 @@ func (s *step) invited(e Invited) {
 	default:
 		s.Excused = plain.Status != 0
 		l.In.TakeFirst(s.On(l), req, offer)
-		if pickup != nil && !s.Excused {
+		ambiguous := meant.PicksUp && target.Emergency && s.Emergency && s.mayRunScripts()
+		if ambiguous && !s.Excused && !l.Deaf() {
+			s.startScript(l, choiceFor(meant), target, &dialler{Hops: hops - 1, Location: locationIn(req)})
+			return
+		}
+		if pickup != nil && !s.Excused && !ambiguous {
 			s.Pickup = pickup
 			return
 		}

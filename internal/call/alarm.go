@@ -98,7 +98,7 @@ func (a *alarm) settle(s *step) (over bool) {
 	txn.Expired(&a.askAt, s.Now)
 	if s.Admitted || s.Save {
 		if a.Webhook && !a.posted {
-			a.posted, s.out.Alert = true, &a.Alert
+			a.posted, s.out.Requests = true, append(s.out.Requests, a.Alert)
 		}
 		if a.askAt.IsZero() && len(a.Desks) > 0 {
 			a.askAt = s.Now.Add(askAgain)

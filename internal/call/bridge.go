@@ -16,9 +16,9 @@ type bridge struct{ s *step }
 
 func (b bridge) Status() leg.Status {
 	c := b.s.call
-	status := leg.Status{Admitted: c.Admitted, Answered: c.answered(), Ended: c.Ended, Recorded: c.Recorded, Transferring: c.Transfer != nil, Emergency: c.exemptFromClearing()}
+	status := leg.Status{Admitted: c.Admitted, Answered: c.answered(), Ended: c.Ended, Recorded: c.Recorded, Emergency: c.exemptFromClearing()}
 	if c.Hunt != nil {
-		if status.Progress = c.Hunt.Progress; c.Transfer != nil || c.Hunt.rang || status.Progress == sipgo.StatusRinging {
+		if status.Progress = c.Hunt.Progress; c.answered() && !c.hearsEarlyMedia() || c.Hunt.rang || status.Progress == sipgo.StatusRinging {
 			status.RingsFor = c.Hunt.For
 		}
 	}
@@ -33,7 +33,13 @@ func (b bridge) Tell(l *leg.Leg, news leg.News) {
 	}
 }
 
-func (b bridge) Keyed(l *leg.Leg, k leg.Keypress) leg.Reply { return b.s.On(l).PassOn(k, b.s.peer(l)) }
+func (b bridge) Keyed(l *leg.Leg, k leg.Keypress) leg.Reply {
+	peer := b.s.peer(l)
+	if peer == nil && b.s.Script.has(l) {
+		return b.s.Script.keyed(b.s, k)
+	}
+	return b.s.On(l).PassOn(k, peer)
+}
 
 func (b bridge) Legs() []*leg.Leg { return b.s.Legs }
 

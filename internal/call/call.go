@@ -47,6 +47,10 @@ type call struct {
 	// Returned is the last transfer, if it failed while its transferor was in the call.
 	Returned *transfer.Transfer `cbor:"40,keyasint,omitempty"`
 
+	// Script is set while the cluster itself answers a leg. ScriptSerial is the Serial at which the last one ended.
+	Script       *scripted `cbor:"36,keyasint,omitempty" level:"2"`
+	ScriptSerial uint32    `cbor:"37,keyasint,omitempty" level:"2"`
+
 	// Offered says that its owner has given it up, so that the next epoch is no takeover.
 	Offered bool `cbor:"70,keyasint,omitempty"`
 
@@ -77,7 +81,7 @@ func (c *call) Offer() { c.Offered = true }
 func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {
-	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline())
+	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)
@@ -111,7 +115,7 @@ func (c *call) far(l *leg.Leg) leg.Far {
 	if peer := c.peer(l); peer != nil {
 		return peer.AsFar()
 	}
-	return leg.Far{}
+	return c.Script.far(l)
 }
 
 func (c *call) legOf(m sipgo.Message) *leg.Leg {
@@ -145,8 +149,9 @@ func (c *call) Anchors() []media.Spec {
 			if c.Transfer != nil && c.Transfer.Target == l.ID { // baresip drops a stream that follows only a few packets of another.
 				spec.Music = media.Music{}
 			}
-			specs = append(specs, spec)
-			if spare, has := l.SpareSpec(spec); has {
+			spare, hasSpare := l.SpareSpec(spec)
+			c.Script.direct(l, &spec)
+			if specs = append(specs, spec); hasSpare {
 				specs = append(specs, spare)
 			}
 		}

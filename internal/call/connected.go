@@ -85,11 +85,13 @@ func (d *dialler) wayOut(s *step, winner *leg.Leg) string {
 // introduce tells the phones of a transfer that is being made whom they now talk to. A blind one's target knows from its INVITE.
 func (s transfers) introduce(transferee, target *leg.Leg) {
 	t := s.Transfer
-	if t.Consultation != "" {
+	if t.Consultation != "" && target != nil {
 		s.show(target, s.shownTo(target.Party, s.asCaller(transferee)))
 	}
 	switch {
 	case transferee.Party.Tenant != t.Party.Tenant:
+	case target == nil:
+		s.show(transferee, routing.Identity{Number: t.To})
 	case target.Party.Tenant != t.Party.Tenant:
 		s.show(transferee, routing.Identity{Number: transferee.Party.Knows})
 	case target.IsPhone() || !target.Ours:

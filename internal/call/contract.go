@@ -9,6 +9,7 @@
 //	path      the way to an end
 //	hunt      who is rung next
 //	transfer  a REFER's progress
+//	script    what the cluster does with a call that it answers itself; menu and voicemail are its programs
 //	routing   where a number leads
 package call
 
@@ -23,7 +24,9 @@ import (
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
+	"stayline/internal/call/script"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
@@ -163,10 +166,21 @@ type (
 	Withheld struct{ Anchor netip.AddrPort }
 	// HangUp is an operator's order.
 	HangUp struct{}
-	// FoundRinging answers Effects.FindRinging. Call is empty if none rings.
+	// FoundRinging answers FindRinging. Call is empty if none rings.
 	FoundRinging struct{ Call ident.CallID }
-	// Alerted says that the webhook has taken Effects.Alert.
+	// Alerted says that the webhook has taken an Alert.
 	Alerted struct{}
+	// Replied answers Ask.
+	Replied struct {
+		Serial uint32
+		script.Reply
+		Err error
+	}
+	// Committed follows each save that had a Txn, before any other event but Counted.
+	Committed struct {
+		Number uint32
+		Result notes.Result
+	}
 	// JoinFailed answers an Effects.Join whose other call could not be had.
 	JoinFailed struct {
 		// NoDialog says that the call exists, but that neither it nor any that took a leg from it has the dialog.
@@ -193,6 +207,8 @@ func (Withheld) isEvent()   {}
 func (HangUp) isEvent()     {}
 func (JoinFailed) isEvent() {}
 func (Alerted) isEvent()    {}
+func (Replied) isEvent()    {}
+func (Committed) isEvent()  {}
 
 func (FoundRinging) isEvent() {}
 
@@ -223,11 +239,29 @@ type Effects struct {
 	Join ident.CallID
 	// Yields says that in this Join the call that asked gave its leg to the other.
 	Yields bool
-	// FindRinging asks for the one of the wanted calls that has rung longest.
-	FindRinging *lamps.Search
-	// Alert is for the tenant's emergency webhook.
-	Alert *Alert
+	// Txn is committed in the same write as the save, and implies Save. Committed follows.
+	Txn      *notes.Txn
+	Requests []Request
 }
+
+// Request is for a service beside the call. The owner passes it on without looking inside, and gives the call the event that
+// answers it. That may never come, so the call asks again after a takeover.
+type Request interface{ isRequest() }
+
+// The requests are these and Alert, which is for the tenant's emergency webhook.
+type (
+	// FindRinging asks for the one of the wanted calls that has rung longest.
+	FindRinging struct{ Wanted lamps.Search }
+	// Ask is a script's question.
+	Ask struct {
+		Serial uint32
+		script.Question
+	}
+)
+
+func (FindRinging) isRequest() {}
+func (Alert) isRequest()       {}
+func (Ask) isRequest()         {}
 
 // Machine is a call as its owner drives it. New makes one and Decode restores one.
 type Machine interface {

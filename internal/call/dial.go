@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
+	"stayline/internal/call/pairing"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
@@ -56,17 +57,59 @@ func (d *dialler) settle(s *step) {
 		s.Save = true
 	}
 	d.keepVigil(s)
-	for s.Hunt != nil { // A transfer that fails may start another.
+	for s.Hunt != nil { // A transfer that fails, or a script, may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
 		if !over {
+			if branch, found := s.Hunt.Scripted(); found && s.Hunt.answerBy(s, branch) {
+				continue
+			}
 			return
 		}
-		if s.Hunt = nil; s.Transfer != nil {
+		switch s.Hunt = nil; {
+		case s.Transfer != nil:
 			transfers{s}.failed(failure)
-		} else {
+		case s.Script != nil:
+			s.failScript(failure)
+		default:
 			s.end(failure, s.Now)
 		}
 	}
+}
+
+// answerBy ends the hunt at a branch that the cluster itself answers, or else fails that. It reports false if it must wait.
+func (d *dialler) answerBy(s *step, branch int) bool {
+	waiting, b := s.leg(d.For), d.Branches[branch]
+	switch {
+	case !s.mayRunScripts():
+		b.Fail(routing.NotFound, false)
+		return true
+	case transfers{s}.inDoubt(s.Now):
+		return false
+	}
+	switch pairing.MatchPlayer(waiting, s.Now, s.Now.Add(JoinTime)) {
+	case pairing.Matching:
+		return false
+	case pairing.Unmatchable:
+		b.Fail(routing.Incompatible, false)
+		return true
+	}
+	target := b.Target
+	for _, earlier := range d.Path(branch) {
+		if target.Number == "" && earlier.Target.Tenant == target.Tenant {
+			target.Number, target.Label = earlier.Target.Number, earlier.Target.Label
+		}
+	}
+	for _, l := range s.Legs {
+		if l.Calling() {
+			s.leave(l)
+		}
+	}
+	s.Hunt = nil
+	if s.startScript(waiting, programFor(s.Directory, target, waiting.Party), target, d); s.Transfer != nil {
+		transfers{s}.made(nil)
+	}
+	s.settleScript()
+	return true
 }
 
 func (d *dialler) resolved(s *step, e Resolved) {
@@ -215,20 +258,25 @@ func (d *dialler) passEarlyMedia(s *step, l *leg.Leg) bool {
 	rival := s.findLeg(func(other *leg.Leg) bool {
 		return other != l && other.Calling() && (other.Place.Vigil.Rang || !other.Place.Emergency && !l.Place.Emergency)
 	})
-	if rival != nil || s.Transfer != nil || !s.leg(d.For).Session.Remote.Known() {
+	if rival != nil || s.Transfer != nil || !pairing.MayHearEarly(s.leg(d.For), l) {
 		return false
 	}
 	s.Pair[1] = l.ID
 	return true
 }
 
+// hearsEarlyMedia reports whether the waiting leg has a callee's.
+func (c *call) hearsEarlyMedia() bool {
+	l := c.leg(c.Pair[1])
+	return l != nil && l.Calling()
+}
+
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
 	d.rang = d.rang || p.Status == sipgo.StatusRinging
-	switch {
+	// An answered call goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
+	switch s.Save = s.Save || p.Reliable && s.answered(); {
 	case s.Transfer != nil:
-		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
-		s.Save = s.Save || p.Reliable
 	case p.EarlyMedia && d.passEarlyMedia(s, l):
 		if d.Progress = sipgo.StatusSessionInProgress; p.Status == sipgo.StatusRinging {
 			d.Progress = p.Status
@@ -296,6 +344,7 @@ func (d *dialler) close(s *step, winner *leg.Leg) {
 	s.Hunt, s.Save, winner.Place.Branch = nil, true, 0
 	if s.Transfer == nil {
 		s.connect(s.leg(d.For), winner)
+		s.endScript()
 		return
 	}
 	s.Transfer.Answered(winner.ID, s.Now)

@@ -149,33 +149,6 @@ func TestACarriersAssertedNameIsShown(t *testing.T) {
 	}
 }
 
-func with2911(f *directory.File) {
-	f.Tenants[0].Phones[4] = directory.Phone{Extension: "2911", Password: "a long enough secret"}
-}
-
-func TestDigitsThatMayBeAPickupOrAnEmergencyCallFollowWhatRings(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.provision(func(f *directory.File) { office(f); with2911(f) })
-		carrier, desk := w.carrier("first"), w.phone("2911")
-		a := w.phone("103").Dial("2911")
-		w.rings(desk)
-		w.talks(a, w.phone("101").Dial("*82911"))
-		expect(w, "the emergency calls and alerts", len(carrier.Calls)+len(w.alerts), 0)
-		expect(w, "the pickup's record", w.records[0].To+" "+w.records[0].Direction, "*82911 internal")
-	})
-	for _, searchLost := range []bool{false, true} {
-		scripted(t, func(w *world) {
-			w.provision(with2911)
-			carrier, caller := w.carrier("first"), w.phone("101")
-			caller.Headers, w.searchLost = "Geolocation: <https://lis.test/101>\r\n", searchLost
-			caller.Dial("*82911")
-			w.wait(500 * time.Millisecond)
-			invite := lastRequest(w, carrier, "INVITE")
-			expect(w, "the call", invite.Recipient.User+" "+calltest.Header(invite, "Geolocation"), "911 <https://lis.test/101>")
-		})
-	}
-}
-
 func TestSilentLegsAreKeptUntilTheyHoldSomethingUp(t *testing.T) {
 	for _, other := range []directory.Destination{"trunk:first/+13035550102", "101"} {
 		scripted(t, func(w *world) {
@@ -191,17 +164,4 @@ func TestSilentLegsAreKeptUntilTheyHoldSomethingUp(t *testing.T) {
 			expect(w, "the caller", a.State, calltest.Up)
 		})
 	}
-}
-
-func TestDigitsThatMayBeAnEmergencyCallAreOneIfThePickupCannotWork(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.provision(with2911)
-		carrier, desk, caller := w.carrier("first"), w.phone("2911"), w.phone("101")
-		w.phone("103").Dial("2911")
-		w.rings(desk)
-		caller.Codecs, carrier.Codecs = []string{g729}, []string{g729}
-		caller.Dial("*82911")
-		w.wait(500 * time.Millisecond)
-		expect(w, "the call", lastRequest(w, carrier, "INVITE").Recipient.User, "911")
-	})
 }

@@ -35,19 +35,29 @@ func mayPickUp(wanted lamps.Search, d lamps.Dialog) bool {
 
 // serveOffice plays the lamps' search and the webhook.
 func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
-	if wanted := effects.FindRinging; wanted != nil && !w.searchLost {
-		var found call.FoundRinging
-		for _, h := range w.calls() {
-			if slices.ContainsFunc(h.machine.Dialogs(), func(d lamps.Dialog) bool { return mayPickUp(*wanted, d) }) {
-				found.Call = h.id
+	for _, request := range effects.Requests {
+		switch r := request.(type) {
+		case call.FindRinging:
+			w.findRinging(r.Wanted, later)
+		case call.Alert:
+			if w.alerts = append(w.alerts, r); !w.webhookDown {
+				later(call.Alerted{})
 			}
+		case call.Ask:
+			later(w.answer(r))
 		}
-		later(found)
 	}
-	if effects.Alert != nil {
-		if w.alerts = append(w.alerts, *effects.Alert); !w.webhookDown {
-			later(call.Alerted{})
+}
+
+func (w *world) findRinging(wanted lamps.Search, later func(call.Event)) {
+	var found call.FoundRinging
+	for _, h := range w.calls() {
+		if slices.ContainsFunc(h.machine.Dialogs(), func(d lamps.Dialog) bool { return mayPickUp(wanted, d) }) {
+			found.Call = h.id
 		}
+	}
+	if !w.searchLost {
+		later(found)
 	}
 }
 

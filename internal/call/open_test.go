@@ -9,21 +9,6 @@ import (
 	"stayline/internal/sip"
 )
 
-// See journal/bug-calls-pickup-dials-emergency.md.
-func TestAPickupThatComesJustTooLateIsNoEmergencyCall(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.provision(with2911)
-		carrier, desk := w.carrier("first"), w.phone("2911")
-		a := w.phone("103").Dial("2911")
-		w.rings(desk)
-		a.HangUp()
-		w.wait(200 * time.Millisecond)
-		w.phone("101").Dial("*82911")
-		w.wait(time.Second)
-		expect(w, "the emergency calls", len(carrier.Calls), 0)
-	})
-}
-
 // See journal/bug-history-stalled-holder-billed-long.md.
 func TestASilentCarrierIsNotBilledForTheTimeThatItsConnectionStalled(t *testing.T) {
 	scripted(t, func(w *world) {

@@ -32,8 +32,8 @@ var (
 	noSuchCall = routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists, Cause: routing.NotFound.Cause}
 )
 
-// pickup is the search for the call that a phone wants. Digits such as *82911 are an emergency call too, and their call is
-// marked as one until a ringing call is found.
+// pickup is the search for the call that a phone wants. Digits such as *82911 are an emergency call too. Below level 2,
+// where the caller cannot be asked, their call is marked as one until a ringing call is found.
 type pickup struct {
 	// Wanted has no extension if any of the tenant's will do. Replaces names one dialog instead.
 	Wanted   Phone             `cbor:"1,keyasint"`
@@ -70,8 +70,19 @@ func pickupIn(req *sipgo.Request, caller routing.Party, meant routing.Meaning, n
 	return p
 }
 
+// pickUp starts the search for a caller who has said that it means no emergency call.
+func (s *step) pickUp(extension string) {
+	s.Pickup = &pickup{Wanted: Phone{Tenant: s.Record.Tenant, Extension: extension}, Until: s.Now.Add(JoinTime)}
+	s.Emergency, s.Record.To, s.Record.Direction = false, routing.PickupCode+extension, "internal"
+}
+
 // giveUp ends a search that has found nothing.
 func (p *pickup) giveUp(s *step, why routing.Failure) {
+	if s.Script != nil {
+		s.Pickup = nil
+		s.failScript(why)
+		return
+	}
 	if !s.Emergency {
 		s.end(why, s.Now)
 		return
@@ -100,7 +111,7 @@ func (p *pickup) settle(s *step) {
 		p.giveUp(s, routing.Unavailable)
 	case !p.askAt.IsZero():
 	case p.Other == "":
-		s.out.FindRinging = &lamps.Search{Phone: lamps.Phone(p.Wanted), Picker: s.leg(callerLeg).Party.Extension}
+		s.out.Requests = append(s.out.Requests, FindRinging{lamps.Search{Phone: lamps.Phone(p.Wanted), Picker: s.leg(callerLeg).Party.Extension}})
 		p.askAt = s.Now.Add(askAgain)
 	case s.leg(callerLeg).Audio.Anchor.IsValid():
 		s.out.Join, s.Save, p.askAt = p.Other, s.Save || !s.Admitted, s.Now.Add(askAgain)
@@ -169,9 +180,10 @@ func (p *pickup) join(own, ringing *step) {
 		ringing.Transfer.To = picker.Party.Extension
 	}
 	ringing.show(picker, ringing.shownTo(picker.Party, ringing.asCaller(waiting)))
-	ringing.Hunt.close(ringing, picker)
-	picker.In.Describe(ringing.On(picker)) // They share a codec.
-	picker.In.Accept(ringing.On(picker), false)
+	if ringing.Hunt.close(ringing, picker); picker.In.Unanswered() {
+		picker.In.Describe(ringing.On(picker)) // They share a codec.
+		picker.In.Accept(ringing.On(picker), false)
+	}
 }
 
 // groupsOf returns the ring groups of its own tenant through which a leg is being called, nearest first.

@@ -68,6 +68,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 			return l.Audio.Anchor == e.Anchor && (l.State != leg.Clearing || l.Life.Leaving())
 		}); l != nil {
 			l.Audio.Report(s.On(l), e.Report)
+			s.Script.reported(s, l, &e.Report)
 		} else if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Left(e.Anchor) }); l != nil {
 			l.Audio.ReportOfFormer(s.On(l), e.Report)
 		}
@@ -98,6 +99,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	case Alerted:
 		s.Alarm.alerted()
 	}
+	s.Script.take(s, event)
 	return s.settle()
 }
 
@@ -140,6 +142,7 @@ func (s *step) settle() Effects {
 	}
 	s.eachLeg(leg.Side.Tick)
 	transfers{s}.tick()
+	s.settleScript()
 	s.Pickup.settle(s)
 	s.Hunt.settle(s)
 	s.eachLeg(leg.Side.SettleAnchor)
@@ -224,6 +227,7 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		s.leave(l)
 	}
 	s.Hunt, s.Transfer, s.Returned, s.Pickup, s.Until = nil, nil, nil, nil, time.Time{}
+	s.endScript()
 }
 
 // leave takes a leg out of the call and into its record.

@@ -29,6 +29,9 @@ func (c *call) othersSummaries() (all []cluster.CallSummary) {
 				summary.SIPCallID, summary.Answered, takesPart = l.CallID, l.Life.Answered(), true
 			}
 		}
+		if c.Script != nil && c.Script.Target.Tenant == reached.Tenant {
+			summary.Answered, takesPart = c.answered(), true
+		}
 		if takesPart {
 			summary.Parties = c.otherParties(summary)
 			all = append(all, summary)

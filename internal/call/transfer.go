@@ -27,7 +27,7 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	switch {
 	case t == nil:
 		return reply
-	case !s.mayBeTransferred() || s.LastLeg >= maxLegs || l.Queue.Full():
+	case !s.mayBeTransferred() || s.LastLeg >= maxLegs || l.Queue.Full() || s.Script != nil:
 		return leg.Reply{Status: sipgo.StatusForbidden}
 	case s.Transfer != nil || l.State != leg.Up || peer == nil || peer.State != leg.Up || peer.Ack.Waiting() || !peer.Described():
 		return leg.Reply{Status: sipgo.StatusRequestPending}
@@ -198,17 +198,20 @@ func (s transfers) cutShort() time.Time {
 	return s.Transfer.Left
 }
 
-// made releases the transferor, once the transferee has its new peer.
+// made releases the transferor, once the transferee has its new peer. That is nil if the cluster itself answers.
 func (s transfers) made(target *leg.Leg) {
 	if s.Transfer.Stage() != transfer.Recalling {
 		s.Record.Transfers = append(s.Record.Transfers, s.Transfer.Record(s.Now))
 		s.introduce(s.leg(s.Transfer.For), target)
 	}
 	s.notify(sipgo.StatusOK)
-	target.Place.Succeeds = s.Transfer.Left
+	succeeds := s.Transfer.Left
 	if l := s.transferor(); l != nil {
-		target.Place.Succeeds = l.Life.Known()
+		succeeds = l.Life.Known()
 		s.leave(l)
+	}
+	if target != nil {
+		target.Place.Succeeds = succeeds
 	}
 	s.Transfer, s.Save = nil, true
 }
@@ -248,7 +251,7 @@ func (s transfers) join(o transfers) {
 		return
 	}
 	target := o.peer(replaced)
-	if o.Hunt == nil { // Both calls stay as they are until audio can pass.
+	if o.Hunt == nil && o.Script == nil { // Both calls stay as they are until audio can pass.
 		switch pairing.MatchCodecs(s.leg(t.For), target, s.Now, s.Now.Add(JoinTime)) {
 		case pairing.Matching:
 			t.Other = o.Record.ID
@@ -271,12 +274,16 @@ func (s transfers) join(o transfers) {
 		}
 		return moves
 	})
-	if o.Hunt != nil {
+	switch {
+	case o.Hunt != nil:
 		t.Joined(o.Record.ID, known.To)
 		s.Hunt = o.Hunt
 		s.Hunt.For, s.Hunt.Signed, s.Hunt.Location = t.For, nil, location{}
 		s.Hunt.LookAgain()
-	} else {
+	case o.Script != nil: // The transferee hears it from the start, and is not let into a mailbox that the transferor has opened.
+		t.Joined(o.Record.ID, known.To)
+		s.startHunt(s.leg(t.For), o.Script.Target, transferHops, nil)
+	default:
 		if target.Party.Tenant == t.Party.Tenant { // Of another tenant's party, the transferor has only the number.
 			known.To = target.Party.String()
 		}
@@ -298,6 +305,9 @@ func (s transfers) mayGiveAway(replaced *leg.Leg, transferor routing.Party) bool
 	}
 	if s.Hunt != nil {
 		return s.Hunt.For == replaced.ID
+	}
+	if s.Script != nil {
+		return s.Script.has(replaced) && s.Script.Program.Choice == nil
 	}
 	target := s.peer(replaced)
 	return target != nil && target.State == leg.Up && target.Session.Remote.Known()

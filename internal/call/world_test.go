@@ -76,6 +76,10 @@ type world struct {
 	// others are the uses of each scope by calls elsewhere.
 	others map[call.Scope]int
 
+	books books
+	// prompts has those that have begun, by the address at which their end takes audio.
+	prompts map[netip.AddrPort][]media.Prompt
+
 	fault   fault
 	faultAt int
 	steps   int
@@ -121,6 +125,7 @@ type hosted struct {
 type anchor struct {
 	heardAt, reportAt time.Time
 	flowing, greeted  bool
+	player
 }
 
 type stored struct {
@@ -137,6 +142,7 @@ func newWorld(t testing.TB, f fault, at int) *world {
 	w := &world{
 		t: t, now: time.Date(2026, 1, 1, 9, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, uint64(at))), fault: f, faultAt: at,
 		hosted: map[ident.CallID]*hosted{}, stored: map[ident.CallID]stored{}, gone: map[ident.CallID]bool{}, home: address(1), port: 20000,
+		prompts: map[netip.AddrPort][]media.Prompt{}, books: newBooks(),
 		stays: map[netip.Addr]time.Time{},
 		view:  &cluster.View{Level: level.Highest, Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
 	}
@@ -342,7 +348,7 @@ func (w *world) apply(calls []*hosted, effects ...call.Effects) {
 	}
 	counted := make([]map[call.Scope]int, len(calls))
 	for i, h := range calls {
-		if _, saved := w.stored[h.id]; effects[i].Save || effects[i].Record != nil || effects[i].Done && saved {
+		if _, saved := w.stored[h.id]; effects[i].Save || effects[i].Txn != nil || effects[i].Record != nil || effects[i].Done && saved {
 			counted[i] = w.save(h, effects[i])
 		} else if !saved && len(effects[i].Send) > 0 {
 			w.failf("a message was sent before the first save")
@@ -360,6 +366,9 @@ func (w *world) apply(calls []*hosted, effects ...call.Effects) {
 		if counted[i] != nil {
 			w.feed(h, call.Counted{Uses: counted[i]})
 		}
+		if txn := effects[i].Txn; txn != nil {
+			w.feed(h, call.Committed{Number: txn.Number, Result: w.books.last[h.id].Result})
+		}
 	}
 	w.strike(struck)
 }
@@ -371,6 +380,7 @@ func (w *world) save(h *hosted, effects call.Effects) (counted map[call.Scope]in
 		w.records = append(w.records, effects.Record)
 	}
 	before := w.stored[h.id]
+	w.books.commit(h.id, effects.Txn)
 	if effects.Done {
 		delete(w.stored, h.id)
 		w.gone[h.id] = true
@@ -499,7 +509,7 @@ func (w *world) listen() {
 	for _, h := range w.calls() {
 		for _, spec := range h.anchors {
 			a := w.hear(h, spec)
-			if flowing := w.now.Sub(a.heardAt) < media.StoppedAfter; a.flowing && !flowing || flowing && !a.greeted || !w.now.Before(a.reportAt) {
+			if flowing := w.now.Sub(a.heardAt) < media.StoppedAfter; a.flowing && !flowing || flowing && !a.greeted || !w.now.Before(a.reportAt) || w.tellOfPlayer(a, spec, &media.Report{}) {
 				w.report(h, spec)
 			}
 		}
@@ -522,7 +532,7 @@ func (w *world) hear(h *hosted, spec media.Spec) *anchor {
 	return a
 }
 
-// report is no step of a sweep.
+// report is no step of a sweep, unless it has news for a script.
 func (w *world) report(h *hosted, spec media.Spec) {
 	a, r := w.hear(h, spec), media.Report{Anchor: spec.Anchor, Learnt: spec.Learnt, At: w.now}
 	if r.Heard = !a.heardAt.IsZero(); r.Heard {
@@ -532,7 +542,13 @@ func (w *world) report(h *hosted, spec media.Spec) {
 		r.Packets, r.Lost, r.Jitter = 248, 2, 3*time.Millisecond
 	}
 	a.reportAt, a.flowing, a.greeted = w.now.Add(media.ReportEvery), r.Flowing(), r.Heard
-	if steps := w.steps; !w.down && !w.unreported {
+	switch steps, news := w.steps, w.tellOfPlayer(a, spec, &r); {
+	case w.down || w.unreported:
+	case news && w.strikes(lostMessage):
+		w.steps++
+	case news:
+		w.feed(h, call.Reported{Report: r})
+	default:
 		w.steps = math.MinInt
 		w.feed(h, call.Reported{Report: r})
 		w.steps = steps

@@ -24,7 +24,7 @@ func (in *incarnation) wireLamps(session *ledger.Session, guard lamps.Guard) {
 	}, in.view)
 }
 
-// office implements owner.Office.
+// office implements server.Office.
 type office struct{ *incarnation }
 
 func (o office) Show(shown lamps.Call) { o.lampLoop.Post(func() { o.lamps.Show(shown) }) }

@@ -15,6 +15,8 @@ type Reached struct {
 	At       time.Time `json:"at" cbor:"5,keyasint"`
 	// Direction is inbound if empty. It can differ where a transfer has joined a call of the tenant's own to this one.
 	Direction string `json:"direction,omitempty" cbor:"6,keyasint,omitempty"`
+	// AnsweredMS is how long the cluster itself answered the call for the tenant, as in a menu, and so without a leg.
+	AnsweredMS int64 `json:"answered_ms,omitempty" cbor:"36,keyasint,omitempty" level:"2"`
 }
 
 // Reach notes the first time that the call comes to a tenant other than its own.
@@ -24,9 +26,16 @@ func (r *Record) Reach(reached Reached) {
 	}
 }
 
+// Answer notes a time for which the cluster itself has answered the call for a tenant.
+func (r *Record) Answer(tenant string, d time.Duration) {
+	if i := slices.IndexFunc(r.Reached, func(reached Reached) bool { return reached.Tenant == tenant }); i >= 0 {
+		r.Reached[i].AnsweredMS += d.Milliseconds()
+	}
+}
+
 // Absorb notes the tenants of another call, whose legs a transfer brings into this one.
 func (r *Record) Absorb(other *Record) {
-	r.Reach(Reached{other.Tenant, other.From, other.FromName, other.To, other.StartedAt, other.Direction})
+	r.Reach(Reached{other.Tenant, other.From, other.FromName, other.To, other.StartedAt, other.Direction, 0})
 	for _, reached := range other.Reached {
 		r.Reach(reached)
 	}
@@ -52,7 +61,7 @@ func (r Record) For(tenant string) Record {
 	if view.StartedAt.After(r.EndedAt) { // It was rung for a transfer that was never made, after the transferor had left.
 		view.StartedAt = r.EndedAt
 	}
-	view.SIPCallID, view.AnsweredAt, view.BillableMS, view.DoubtMS = "", nil, 0, 0
+	view.SIPCallID, view.AnsweredAt, view.BillableMS, view.DoubtMS = "", nil, min(at.AnsweredMS, r.BillableMS), 0
 	for _, l := range slices.Backward(view.Legs) {
 		view.SIPCallID, view.BillableMS = l.SIPCallID, min(view.BillableMS+l.BillableMS, r.BillableMS)
 		view.DoubtMS += l.DoubtMS

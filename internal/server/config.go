@@ -22,9 +22,9 @@ import (
 	"stayline/internal/server/edge"
 	"stayline/internal/server/health"
 	"stayline/internal/server/holder"
-	"stayline/internal/server/owner"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sounds"
 	"stayline/internal/store"
 )
 
@@ -76,7 +76,8 @@ type Config struct {
 	// Vitals measures the links and the machine. Raise names a trouble.
 	Vitals func() health.Vitals
 	Raise  func(trouble.Kind, string)
-	Office owner.Office
+	Office Office
+	Seal   sounds.Sealer
 	// Trace sees each message of a call that this server owns. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, at time.Time, flow sip.Flow, sent bool, message []byte)
 }

@@ -34,6 +34,7 @@ import (
 	"stayline/internal/server/router"
 	"stayline/internal/server/takeover"
 	"stayline/internal/sip"
+	"stayline/internal/sip/lamps"
 )
 
 // Server is one incarnation. Its methods, but for Screen, are called on its loop.
@@ -183,7 +184,8 @@ func (s *Server) wire(cfg Config) {
 	s.owner = owner.New(owner.Config{
 		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
 		Routes: s.routes, Router: s.router, Takeover: s.takeover, AskReplacement: cfg.AskReplacement,
-		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Office: cfg.Office, Trace: cfg.Trace,
+		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
+		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{cfg.Office, calls, cfg.Seal}.serve,
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,

@@ -33,17 +33,17 @@ func (in *incarnation) toLamps(f func(*lamps.Service)) {
 	}
 }
 
-// Show implements owner.Office.
+// Show implements server.Office.
 func (in *incarnation) Show(shown lamps.Call) {
 	in.toLamps(func(s *lamps.Service) { s.Show(shown) })
 }
 
-// FindRinging implements owner.Office.
+// FindRinging implements server.Office.
 func (in *incarnation) FindRinging(wanted lamps.Search, done func(ident.CallID)) {
 	in.toLamps(func(s *lamps.Service) { s.FindRinging(wanted, done) })
 }
 
-// Alert implements owner.Office.
+// Alert implements server.Office.
 func (in *incarnation) Alert(alert call.Alert, done func()) {
 	in.act(true, func() {
 		in.world.street.alerts = append(in.world.street.alerts, alert)

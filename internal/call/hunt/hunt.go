@@ -288,6 +288,9 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	if grouped && target.Closed { // Its voicemail would take the call from the members that are open.
 		b.Failure = routing.Unreachable
 	}
+	if grouped && target.IsScripted() && (!member || target.Kind != routing.Menu) { // As would a member's own mailbox or menu.
+		b.Failure = routing.Unreachable
+	}
 	if member && path[0].Target.InOrder {
 		ring = path[0].Target.Ring
 	}
@@ -311,6 +314,13 @@ func (t *Tree) Advance(w World) (failure routing.Failure, over bool) {
 	return t.Branches[0].Failure, t.Branches[0].Closed
 }
 
+// Scripted returns a branch that the cluster itself is to answer, if Advance has stopped at one. It waits for an emergency
+// service that is being tried beside it.
+func (t *Tree) Scripted() (branch int, found bool) {
+	branch = slices.IndexFunc(t.Branches, func(b *Branch) bool { return !b.Closed && b.Target.IsScripted() && b.Next != exhausted })
+	return branch, branch >= 0 && !slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Target.Emergency && !b.Closed && !b.stuck })
+}
+
 // advance moves one branch a step, and reports whether it did.
 func (t *Tree) advance(w World, i int) bool {
 	b := t.Branches[i]
@@ -324,6 +334,9 @@ func (t *Tree) advance(w World, i int) bool {
 	if t.ringsOut(i, w.Now) {
 		t.ringOut(w, i)
 		return true
+	}
+	if b.Target.IsScripted() && b.Next != exhausted {
+		return false
 	}
 	if b.Looking {
 		if txn.Expired(&b.askAt, w.Now); b.askAt.IsZero() {

@@ -14,6 +14,7 @@ type Source uint8
 const (
 	Nothing Source = iota
 	OtherEnd
+	Player // The cluster itself.
 )
 
 // Far is all that a leg knows of what its end is connected to. It is a copy, so no leg can change another. The zero
@@ -50,8 +51,11 @@ func (l *Leg) AsFar() Far {
 // waits reports whether its re-INVITE waits for this end.
 func (f *Far) waits() bool { return len(f.Offered) > 0 }
 
-// wish returns what an answer to this end has to suit.
-func (f *Far) wish() session.Peer {
+// wish returns what the answer to an offer of this end's has to suit.
+func (f *Far) wish(offer sdp.Description) session.Peer {
+	if f.Source == Player && Playable(offer.Codecs) != nil {
+		return session.Peer{Codecs: Playable(offer.Codecs), Ptime: offer.Ptime}
+	}
 	return session.Peer{Codecs: f.Session.Wants(), Ptime: f.Session.Remote.Ptime}
 }
 

@@ -145,6 +145,7 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 	case server.Seq < s.NextRemote:
 		s.Replies.give(s.Side, server, Reply{Status: sipgo.StatusInternalServerError})
 	default:
+		s.skipped = s.NextRemote != 0 && server.Seq > s.NextRemote && server.Seq-s.NextRemote < maxSkipped
 		s.NextRemote, s.Path.Proxy = server.Seq+1, path.Proxy{}
 		if req.Method != sipgo.PRACK {
 			s.Life.UsedDialog(s.arrival(e))

@@ -250,7 +250,7 @@ func (in *Incoming) settleReinvite(s Side) {
 			in.Finish(s, sipgo.StatusRequestPending)
 			return
 		}
-	case far.Session.RefusesChange || !far.Answered:
+	case far.Session.RefusesChange || !far.Answered || far.Source == Player:
 		s.Call.Tell(s.Leg, WantsAnew) // It has refused only this offer's codecs.
 		if !s.offers().takeBehind(in.Offer) {
 			in.Finish(s, sipgo.StatusNotAcceptableHere)

@@ -2,11 +2,13 @@ package leg
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
@@ -14,6 +16,10 @@ import (
 const (
 	maxInfo              = 512
 	statusBadInfoPackage = 469 // RFC 6086 §11.6.
+	// keyEvents are the keys in the order of their events (RFC 4733 §3.2). Some phones send * and # by those numbers.
+	keyEvents = "0123456789*#ABCD"
+	// maxSkipped tells a CSeq that has overtaken others from that of a phone which counts all its dialogs' requests together.
+	maxSkipped = 16
 )
 
 // informed gives DTMF to the call. An INFO that asks for anything else is refused, so that its sender does not believe it done.
@@ -31,7 +37,7 @@ func (s Inbox) informed(req *sipgo.Request, server txn.Server, at time.Time) Rep
 	case !digits:
 		return Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", "application/dtmf-relay, application/dtmf")}
 	default:
-		return s.Call.Keyed(s.Leg, Keypress{txn.Content{Type: kind, Body: req.Body()}, server, at})
+		return s.Call.Keyed(s.Leg, Keypress{txn.Content{Type: kind, Body: req.Body()}, server, at, s.skipped})
 	}
 	return Reply{Status: sipgo.StatusOK}
 }
@@ -41,6 +47,27 @@ type Keypress struct {
 	content txn.Content
 	server  txn.Server
 	at      time.Time
+	skipped bool
+}
+
+// Read returns the key, after a media.Gap if an earlier one may have been lost, and the reply of a call that takes it itself.
+func (k Keypress) Read() (keys string, reply Reply) {
+	signal := strings.TrimSpace(string(k.content.Body))
+	for line := range strings.Lines(signal) {
+		if name, value, found := strings.Cut(line, "="); found && strings.EqualFold(strings.TrimSpace(name), "signal") {
+			signal = strings.TrimSpace(value)
+		}
+	}
+	if event, err := strconv.ParseUint(signal, 10, 4); err == nil {
+		signal = keyEvents[event : event+1]
+	}
+	if signal = strings.ToUpper(signal); len(signal) == 1 && strings.Contains(keyEvents, signal) {
+		keys = signal
+	}
+	if k.skipped {
+		keys = string(media.Gap) + keys
+	}
+	return keys, Reply{Status: sipgo.StatusOK}
 }
 
 // PassOn queues the end's digit for another leg, which is nil if there is none. It is sent once the call has saved that it

@@ -72,7 +72,7 @@ func (s offers) exchanged(before *session.Session) {
 
 func (s offers) answerTo(offer sdp.Description) (sdp.Description, bool) {
 	far := s.far()
-	return s.Session.Answer(s.site(), offer, far.wish())
+	return s.Session.Answer(s.site(), offer, far.wish(offer))
 }
 
 // takeAhead answers an offer that fits none of the peer's codecs in use, with those of the given ones that it has.

@@ -153,7 +153,7 @@ func (s Recovery) Repair(reinvite bool) {
 	s.RestartTimers()
 	s.Ack.doubt(s.Side)
 	s.Route().resend()
-	if reinvite && s.Calling() && s.Call.Status().Transferring {
+	if reinvite && s.Calling() && s.Call.Status().Answered {
 		s.Reinvite.Wanted = true // It may have answered already.
 	}
 	if due := &s.Reinvite; reinvite && s.State == Up {

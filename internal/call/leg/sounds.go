@@ -48,7 +48,7 @@ func (l *Leg) sound(far *Far, music string, codecs sdp.Codecs) media.Music {
 	}
 	switch {
 	case l.Audio.Tone != media.NoTone && payloadType != media.Silence:
-		return media.Music{On: l.State == Up, Tone: l.Audio.Tone, PayloadType: payloadType}
+		return media.Music{On: l.State == Up && (far.Source == Nothing || far.Answered), Tone: l.Audio.Tone, PayloadType: payloadType}
 	case far.Source == Nothing && l.State != Up || far.Source != Nothing && !far.Session.Holding:
 		return media.Music{}
 	case far.Music != nil:

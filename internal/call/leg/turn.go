@@ -52,7 +52,7 @@ type Status struct {
 	// Admitted says that it has been saved. Nothing is sent before that.
 	Admitted                  bool
 	Answered, Ended, Recorded bool
-	Transferring, Emergency   bool
+	Emergency                 bool
 	// Progress is the status, 180 or 183, that a waiting caller should have; 0 for none.
 	Progress int
 	// RingsFor is the leg for which somebody is being rung; 0 for none.
@@ -138,6 +138,8 @@ type Turn struct {
 	answeredBy sip.Flow
 	// answerOverdue says that its sender may have stopped waiting for the ACK.
 	answerOverdue bool
+	// skipped says that the event is a request that has overtaken others.
+	skipped bool
 }
 
 // On returns a leg as it acts in this turn.

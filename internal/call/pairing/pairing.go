@@ -46,10 +46,16 @@ func Tell(l *leg.Leg, news leg.News) {
 	l.Session.Leads = l.Session.Leads && news != leg.TakesLead
 }
 
-// MayShareCodec is false if a leg that waits uses none of the codecs in a new leg's offer.
-func MayShareCodec(waiting, offering *leg.Leg) bool {
-	a, b := &waiting.Session, &offering.Session
-	return !a.Remote.Known() || !b.Remote.Known() || a.Codecs().Shared(b.Remote.Codecs) != nil
+// MayShareCodec is false if a leg that waits uses none of the codecs of one that would pick it up.
+func MayShareCodec(waiting, picker *leg.Leg) bool {
+	a, b := &waiting.Session, &picker.Session
+	return !a.Remote.Known() || !b.Remote.Known() || a.Codecs().Shared(b.Codecs()) != nil
+}
+
+// MayHearEarly reports whether a waiting leg can be given a callee's early media. One that has been answered already has its
+// codecs, and is not asked to change them for that.
+func MayHearEarly(waiting, callee *leg.Leg) bool {
+	return waiting.Session.Remote.Known() && (waiting.State != leg.Up || waiting.Session.Codecs().Understands(callee.Session.Codecs()))
 }
 
 // Match is how far two answered legs are from sharing a codec.
@@ -81,5 +87,20 @@ func MatchCodecs(waiting, target *leg.Leg, now, until time.Time) Match {
 	}
 	a.EndTrial()
 	b.EndTrial()
+	return result
+}
+
+// MatchPlayer is MatchCodecs for a leg that is to hear the cluster itself. Only one that has been answered can be asked.
+func MatchPlayer(l *leg.Leg, now, until time.Time) Match {
+	result := Matched
+	if l.State == leg.Up && l.Session.Remote.Known() && leg.Playable(l.Session.Codecs()) == nil {
+		if !l.Session.Try(leg.PlayerOffer, now, until) {
+			return Matching
+		}
+		result = Unmatchable
+	} else if l.Deaf() {
+		result = Unmatchable
+	}
+	l.Session.EndTrial()
 	return result
 }

@@ -27,7 +27,7 @@ type Meaning struct {
 	Number   string
 	Withheld bool
 	// PicksUp asks for the call that rings the extension Ringing, or any if that is empty. Target is then a refusal, or an
-	// emergency service that is meant if no such call rings.
+	// emergency service that the same digits may mean.
 	PicksUp bool
 	Ringing string
 }

@@ -49,11 +49,12 @@ func (p Party) ShownName() string {
 
 // Identity is how a caller appears to a target.
 type Identity struct {
-	Number, Name string
+	Number string `cbor:"1,keyasint,omitempty"`
+	Name   string `cbor:"2,keyasint,omitempty"`
 	// Withheld hides Number from the person called.
-	Withheld bool
+	Withheld bool `cbor:"3,keyasint,omitempty"`
 	// Asserted is the number that a carrier is asked to trust and bill (RFC 3325).
-	Asserted string
+	Asserted string `cbor:"-"`
 }
 
 // Visible returns the number that the person called sees, or Anonymous.

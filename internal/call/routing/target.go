@@ -21,6 +21,7 @@ const (
 	forwardRing  = 20 * time.Second // Before a forward on no answer, and for each member of a group in order.
 	groupRing    = 60 * time.Second
 	outsideRing  = 180 * time.Second
+	scriptRing   = 60 * time.Second // A script may have to wait for a transfer, a codec or an emergency service beside it.
 	maxRedirects = 8
 )
 
@@ -35,6 +36,10 @@ const (
 	Group               // The Members of the group Name.
 	Trunks              // The number Name, on the first of Trunks that takes it.
 	URI                 // The SIP URI Name.
+	// The cluster itself answers the rest.
+	Menu    // The menu Name.
+	Mailbox // It takes a message for the extension Name.
+	Login   // It lets an owner into a mailbox. Name is the code that was dialled.
 )
 
 // Target is one step of a call's way.
@@ -59,16 +64,21 @@ type Target struct {
 	// Feature says that Trunks is a feature server.
 	Feature bool `cbor:"13,keyasint,omitempty"`
 
-	numberHours, groupHours *directory.Hours // Until At has looked at them.
+	// Until At has looked at them: the hours of its number and its own, and whether the tenant's night switch is on.
+	numberHours, groupHours *directory.Hours
+	night                   bool
 }
+
+// IsScripted reports whether the cluster itself answers the target.
+func (t Target) IsScripted() bool { return t.Kind >= Menu }
 
 // At returns the target as its opening hours leave it.
 func (t Target) At(now time.Time) Target {
 	closed := Target{Kind: Forward, Tenant: t.Tenant, Number: t.Number, Label: t.Label, Closed: true}
 	switch {
-	case t.numberHours.IsClosed(now):
+	case t.numberHours != nil && (t.night || t.numberHours.IsClosed(now)):
 		closed.Name, closed.Members = t.Number, []directory.Destination{t.numberHours.Closed}
-	case t.groupHours.IsClosed(now):
+	case t.groupHours != nil && (t.night || t.groupHours.IsClosed(now)):
 		closed.Name, closed.Members = t.Name, []directory.Destination{t.groupHours.Closed}
 	default:
 		return t
@@ -137,10 +147,26 @@ func (r router) number(number string) (tenant string, target Target, ours bool) 
 		}
 	}
 	target.Tenant, target.Number, target.Label, target.numberHours = tenant, number, row.Name, row.Hours
+	target.night = target.night || r.isNight(tenant, row.Hours)
 	return tenant, target, ours
 }
 
+// isNight looks the tenant up only for something that has hours.
+func (r router) isNight(tenant string, hours *directory.Hours) bool {
+	if hours == nil {
+		return false
+	}
+	t, _ := r.dir.Tenant(tenant)
+	return t.Night
+}
+
 func (r router) follow(tenant string, to directory.Destination) Target {
+	if extension, is := to.Mailbox(); is {
+		if _, exists := r.dir.Mailbox(tenant, extension); !exists {
+			return Refuse(NotFound)
+		}
+		return Target{Kind: Mailbox, Tenant: tenant, Name: extension, Ring: scriptRing}
+	}
 	if named, ok := strings.CutPrefix(string(to), "trunk:"); ok {
 		trunk, number, _ := strings.Cut(named, "/")
 		if server, _ := r.dir.Trunk(trunk); server.IsFeatureServer() && server.Admits(tenant) {
@@ -162,11 +188,18 @@ func (r router) extension(tenant, name string) (Target, bool) {
 		return phoneTarget(tenant, phone), true
 	}
 	group, ok := r.dir.Group(tenant, name)
+	if !ok {
+		menu, ok := r.dir.Menu(tenant, name)
+		return Target{Kind: Menu, Tenant: tenant, Name: name, Ring: scriptRing, groupHours: menu.Hours, night: r.isNight(tenant, menu.Hours)}, ok
+	}
 	ring := groupRing
-	if group.InOrder || group.NoAnswer != "" {
+	if group.InOrder || group.NoAnswer != "" || group.Voicemail != nil {
 		ring = forwardRing
 	}
-	return Target{Kind: Group, Tenant: tenant, Name: name, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring), groupHours: group.Hours}, ok
+	return Target{
+		Kind: Group, Tenant: tenant, Name: name, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring),
+		groupHours: group.Hours, night: r.isNight(tenant, group.Hours),
+	}, true
 }
 
 func (r router) dial(tenant, dialled string) Target {
@@ -175,6 +208,9 @@ func (r router) dial(tenant, dialled string) Target {
 	}
 	if target, exists := r.extension(tenant, dialled); exists {
 		return target
+	}
+	if dialled == directory.OwnMailboxCode || dialled == directory.AnyMailboxCode {
+		return Target{Kind: Login, Tenant: tenant, Name: dialled, Ring: scriptRing}
 	}
 	// An extension's own name may have a dot or a dash, but whoever writes 9-911 does not mean extension 9911.
 	digits := bare(dialled)
@@ -237,8 +273,18 @@ func phoneTarget(tenant string, phone directory.Phone) Target {
 	return target
 }
 
+// forwards has a phone's mailbox in each case for which it names no other place.
 func forwards(phone directory.Phone) directory.Forward {
-	return *cmp.Or(phone.Forward, &directory.Forward{})
+	forward, box := *cmp.Or(phone.Forward, &directory.Forward{}), mailboxOf(phone.Extension, phone.Voicemail)
+	forward.Busy, forward.NoAnswer = cmp.Or(forward.Busy, box), cmp.Or(forward.NoAnswer, box)
+	return forward
+}
+
+func mailboxOf(extension string, box *directory.Voicemail) directory.Destination {
+	if box == nil {
+		return ""
+	}
+	return directory.MailboxOf(extension)
 }
 
 // Fallback returns where the call goes once the target has failed, if anywhere, and the reason for the
@@ -246,7 +292,7 @@ func forwards(phone directory.Phone) directory.Forward {
 func Fallback(dir directory.Directory, target Target, failure Failure) (to directory.Destination, reason string) {
 	if target.Kind == Group {
 		group, _ := dir.Group(target.Tenant, target.Name)
-		return group.NoAnswer, "no-answer"
+		return cmp.Or(group.NoAnswer, mailboxOf(group.Extension, group.Voicemail)), "no-answer"
 	}
 	if target.Kind != Phone {
 		return "", ""

@@ -94,6 +94,19 @@ func (s *Snapshot) Named(tenant, extension string) (Ref, bool) {
 	return Ref{extensionKinds[i], tenant, extension}, true
 }
 
+// Continues implements Directory.
+func (s *Snapshot) Continues(tenant, keys string) bool {
+	for _, kind := range extensionKinds {
+		same := Ref{kind, tenant, keys}.key()
+		for key := range s.table.Scan(same, "") {
+			if key != same {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (g Group) name() string    { return g.Extension }
 func (g Group) addTo(t *Tenant) { t.Groups = append(t.Groups, g) }
 

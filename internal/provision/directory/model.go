@@ -178,6 +178,8 @@ type Directory interface {
 	Parking(tenant string) (Parking, bool)
 	// Named returns what has an extension. A parking slot is in Parking alone.
 	Named(tenant, extension string) (Ref, bool)
+	// Continues reports whether a longer extension begins with the keys.
+	Continues(tenant, keys string) bool
 	Number(e164 string) (tenant string, to Destination, ok bool)
 	NumberRow(e164 string) (NumberRow, bool)
 	// Callback returns the number on which an emergency service can best call an extension back, or "".

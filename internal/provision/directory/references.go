@@ -62,12 +62,12 @@ func (d Destination) target(tenant string) (Ref, bool) {
 	return Ref{KindPhone, tenant, to}, !outside
 }
 
-// leads reports whether a reference finds something. Any extension or an emergency number stands for a phone.
+// leads reports whether a reference finds something. Any extension, a mailbox code or an emergency number stands for a phone.
 func (s *Snapshot) leads(target Ref) bool {
-	return s.has(target) || target.Kind == KindPhone && s.get(KindEmergency, "", target.Name) != nil
+	return s.has(target) || target.Kind == KindPhone && (target.Name == OwnMailboxCode || target.Name == AnyMailboxCode || s.get(KindEmergency, "", target.Name) != nil)
 }
 
-// has is leads without the emergency numbers.
+// has is leads without the codes and emergency numbers.
 func (s *Snapshot) has(target Ref) bool {
 	switch target.Kind {
 	case KindPhone:

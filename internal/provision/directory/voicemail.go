@@ -17,6 +17,12 @@ type Voicemail struct {
 	MaxSeconds  int    `yaml:"max_s,omitempty" json:"max_s,omitempty"`
 }
 
+// OwnMailboxCode opens the calling phone's mailbox, and AnyMailboxCode asks which. Either may be a Destination.
+const (
+	OwnMailboxCode = "*97"
+	AnyMailboxCode = "*98"
+)
+
 const (
 	mailboxScheme = "voicemail"
 
@@ -43,6 +49,9 @@ func (v Voicemail) Longest() time.Duration {
 
 // Quota is how many bytes the tenant's messages and recorded greetings may take.
 func (t Tenant) Quota() int64 { return int64(cmp.Or(t.StorageMB, defaultStorageMB)) * 1e6 }
+
+// MailboxOf returns the destination that takes a message for an extension.
+func MailboxOf(extension string) Destination { return Destination(mailboxScheme + ":" + extension) }
 
 // Mailbox returns the extension of a destination such as "voicemail:100".
 func (d Destination) Mailbox() (extension string, is bool) {

@@ -46,6 +46,7 @@ func (c *hosted) withFormer(specs []media.Spec) []media.Spec {
 		if (!a.spec.Mute || a.spec.Peer.IsValid() || a.ticket != 0) && !slices.ContainsFunc(specs, listed) && slices.ContainsFunc(specs, succeeds) {
 			muted := a.spec
 			muted.Mute, muted.Peer, muted.PeerOnward, muted.Music = true, netip.AddrPort{}, netip.AddrPort{}, media.Music{}
+			muted.Codecs, muted.Prompt, muted.Keys, muted.Tap = media.Codecs{}, media.Prompt{}, media.Keys{}, media.Tap{}
 			specs = append(specs, muted)
 		}
 	}

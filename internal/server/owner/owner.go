@@ -54,7 +54,9 @@ type Config struct {
 	Trunks    call.Trunks
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
 	Resolve   func(host sip.Host, done func([]netip.AddrPort))
-	Office    Office
+	// Show is for the busy lamps. Serve answers a call's request at most once, from any goroutine. Neither blocks.
+	Show  func(lamps.Call)
+	Serve func(request call.Request, answer func(call.Event))
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
 	// Trace sees each message of a call, on any goroutine. It may be nil.

@@ -48,7 +48,7 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		c.busy, c.saveDue = true, false
 		c.saveSoon.Stop()
 		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
-		writes[i].Owned.Audio, writes[i].Insist = st.audio, c.emergency
+		writes[i].Owned.Audio, writes[i].Insist, writes[i].Txn = st.audio, c.emergency, st.effects.Txn
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
 		for _, st := range steps {
@@ -103,6 +103,9 @@ func (o *Owner) committed(st step, saved callstore.Saved) {
 	c.patience.Stop()
 	o.Routes.Learn(c.id, o.Self, c.epoch)
 	o.watchAddresses(c, saved.Owned.Summary, false)
+	if txn := st.effects.Txn; txn != nil {
+		c.queue = slices.Insert(c.queue, 0, call.Event(call.Committed{Number: txn.Number, Result: saved.Result}))
+	}
 	if len(saved.Counts) > 0 {
 		c.queue = slices.Insert(c.queue, 0, call.Event(call.Counted{Uses: saved.Counts}))
 	}

@@ -60,7 +60,7 @@ func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
 
 // outcome works out all that carrying out the effects needs from the call's value.
 func (c *hosted) outcome(effects call.Effects, l level.Level) step {
-	st := step{call: c, effects: effects, saves: effects.Save || effects.Record != nil || effects.Done && c.admitted()}
+	st := step{call: c, effects: effects, saves: effects.Save || effects.Txn != nil || effects.Record != nil || effects.Done && c.admitted()}
 	st.deadline = c.machine.Deadline()
 	if !effects.Done && (st.saves || c.admitted()) {
 		st.anchors, st.dialogs = c.machine.Anchors(), c.machine.Dialogs()
@@ -158,7 +158,9 @@ func (o *Owner) ask(c *hosted, effects call.Effects) {
 	for _, stay := range effects.Stays {
 		o.Orders.Submit(o.order(c, stay.IP, peer.ToHolder{Stay: stay.For}))
 	}
-	o.askOffice(effects, later)
+	for _, request := range effects.Requests {
+		o.Serve(request, later)
+	}
 	if effects.Join != "" {
 		o.startJoining(c, effects.Join)
 	}

@@ -1,0 +1,121 @@
+package script
+
+import (
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/spoken"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	maxKeys = 32
+	// spoiledPause is how long a caller whose entry is spoiled must pause before it is asked again.
+	spoiledPause = time.Second
+	urgentTime   = 5 * time.Second
+	// maxChecks is how often an anchor is asked for its last keys, before they count as lost.
+	maxChecks = 10
+)
+
+// entry is the keys of one Gather.
+type entry struct {
+	Keys string `cbor:"1,keyasint,omitempty"`
+	// Missed says that a key may have been lost, so that a caller who seems to press none is asked once more. Repeated says
+	// that this is that time.
+	Missed   bool `cbor:"2,keyasint,omitempty"`
+	Repeated bool `cbor:"3,keyasint,omitempty"`
+
+	// A pause ends an entry only once the anchor has said that it has no more keys. It may be dead, or its report lost.
+	checks  int
+	checked bool
+}
+
+func (s *Script) gather(w World, p Program, v *Verb) {
+	if s.Phase == spoiled || s.Phase == apologising {
+		if !s.apologise(w) {
+			return
+		}
+	}
+	if !s.takeKeys(w, p, v) {
+		return
+	}
+	if s.Phase == fresh {
+		if s.play(w, v.Sounds, playing); v.Urgent {
+			s.Until = w.Now.Add(urgentTime)
+		}
+	}
+	if s.Phase == playing && s.played() {
+		s.enter(waiting, txn.Earliest(s.Until, w.Now.Add(v.For)))
+	}
+	if txn.Due(s.Until, w.Now) && (v.Urgent || v.For == 0 && s.Entry.Keys == "" || s.checkAnchor(w)) {
+		s.timeOut(w, p, v)
+	}
+}
+
+// takeKeys reports whether the entry is still open after the keys that have been typed.
+func (s *Script) takeKeys(w World, p Program, v *Verb) bool {
+	for key, ok := s.Keypad.take(); ok; key, ok = s.Keypad.take() {
+		marked := key == media.Gap || key == suspect
+		switch e := &s.Entry; {
+		case marked && v.Lenient, key == media.Gap && e.Keys == "":
+			e.Missed = true
+		case marked:
+			s.spoil(w)
+			return false
+		default:
+			if e.Keys += string(key); len(e.Keys) == maxKeys || p.Complete(w, e.Keys) {
+				s.finish(Outcome{Keys: e.Keys})
+				return false
+			}
+			s.enter(waiting, w.Now.Add(keyTime))
+		}
+	}
+	return true
+}
+
+func (s *Script) spoil(w World) {
+	s.Keypad.Typed, s.Entry = "", entry{}
+	s.enter(spoiled, w.Now.Add(spoiledPause))
+}
+
+// apologise reports whether the caller has been asked for the entry again. A key before the end of that may be the rest of
+// the spoiled one, so it starts the pause anew.
+func (s *Script) apologise(w World) bool {
+	switch {
+	case s.Keypad.Typed != "":
+		s.spoil(w)
+	case s.Phase == spoiled && txn.Due(s.Until, w.Now):
+		s.play(w, spoken.EnterAgain, apologising)
+	case s.Phase == apologising && s.played():
+		s.Keypad.Doubt = [2]time.Time{}
+		s.enter(fresh, time.Time{})
+		return true
+	}
+	return false
+}
+
+// checkAnchor reports whether the time-out may be believed.
+func (s *Script) checkAnchor(w World) bool {
+	switch e := &s.Entry; {
+	case e.checks > 0 && e.checked:
+		return true
+	case e.checks > 0 && !txn.Due(s.sendAt, w.Now):
+	case e.checks < maxChecks:
+		e.checks, e.checked, s.sendAt, s.effects.Report = e.checks+1, false, w.Now.Add(askAgain), true
+	case e.Keys != "" && s.Keypad.Way == ByAudio:
+		s.spoil(w)
+	default:
+		return true
+	}
+	return false
+}
+
+func (s *Script) timeOut(w World, p Program, v *Verb) {
+	if e := s.Entry; e.Keys != "" || !e.Missed || e.Repeated || v.For == 0 || v.Urgent {
+		s.finish(Outcome{Keys: e.Keys})
+		return
+	}
+	s.Entry = entry{Repeated: true}
+	s.enter(fresh, time.Time{})
+	s.gather(w, p, v)
+}

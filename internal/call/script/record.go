@@ -1,0 +1,61 @@
+package script
+
+import (
+	"strings"
+	"time"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/media"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// quietTime is the silence that ends a recording, as when a caller has left the phone off the hook.
+	quietTime = 15 * time.Second
+	// closeTime is how long the anchor may take to store its last chunk.
+	closeTime = media.StoreTime + 2*time.Second
+)
+
+// recording is the tap of one Record.
+type recording struct {
+	Tap  media.Tap `cbor:"1,keyasint,omitzero"`
+	Lost bool      `cbor:"2,keyasint,omitempty"`
+
+	// heard is when the caller last spoke, or could not have been heard. reported is when the anchor last told of that.
+	heard, reported time.Time
+	spoke           time.Duration
+	done            bool
+}
+
+func (r *recording) report(taped *media.Taped, now time.Time) {
+	if taped == nil || taped.File != r.Tap.File {
+		return
+	}
+	if r.reported = now; taped.Spoke != r.spoke {
+		r.heard, r.spoke = now, taped.Spoke
+	}
+	r.Lost, r.done = r.Lost || taped.Lost > 0, taped.Done
+}
+
+func (s *Script) record(w World, v *Verb) {
+	r := &s.Recording
+	if s.Phase == fresh {
+		s.Keypad.Typed, r.Tap = "", media.Tap{File: v.File.String(), Tenant: w.Tenant, From: media.InstantOf(w.Now)}
+		s.enter(waiting, w.Now.Add(v.For))
+	}
+	if r.heard.IsZero() || w.Line.Holding {
+		r.heard = w.Now
+	}
+	switch due := txn.Due(s.Until, w.Now); {
+	case s.Phase == waiting:
+		if due || r.Lost || strings.Contains(s.Keypad.Typed, "#") || r.reported.Sub(r.heard) >= quietTime {
+			r.Tap.Until = media.InstantOf(w.Now)
+			s.enter(closing, w.Now.Add(closeTime))
+		}
+		s.Keypad.Typed = ""
+	case r.done && !r.Lost:
+		s.finish(Outcome{})
+	case r.done || due:
+		s.finish(Outcome{Failure: routing.Unavailable})
+	}
+}

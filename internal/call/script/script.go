@@ -1,0 +1,335 @@
+// Package script is what the cluster does with a call that it answers itself, as plain data that is stored in the call.
+//
+// A Program, such as a menu, says which verbs come next. The Script carries them out one at a time, and gives the
+// program the Outcome of the last. The call tells the script what it hears, calls Advance, and acts on the Effects.
+// Advance looks only at the state, so an heir goes on at the same step, and no program has any code for takeovers.
+package script
+
+import (
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call/routing"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/media"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip/txn"
+	"stayline/internal/sounds"
+)
+
+const (
+	// answerPause lets the caller's audio start before the first prompt. answerTime is how long its ACK is waited for.
+	answerPause, answerTime = 200 * time.Millisecond, 2 * time.Second
+	// askTime outlasts an election, and askAgain is the wait after a try that failed.
+	askTime, askAgain = 20 * time.Second, 500 * time.Millisecond
+	// maxUnasked bounds the Dials without a key between them, for a loop that provisioning cannot see.
+	maxUnasked = 10
+)
+
+// Program is a feature, as plain data.
+type Program interface {
+	// Next returns at least one verb. It is asked when the last of them has ended, or any has failed.
+	Next(w World, last Outcome) []Verb
+	// Complete reports whether a Gather's keys need no more.
+	Complete(w World, keys string) bool
+}
+
+// World is the call as a script sees it.
+type World struct {
+	Now       time.Time
+	Directory directory.Directory
+	Call      ident.CallID
+	// Tenant is the script's, which need not be the caller's.
+	Tenant string
+	Caller routing.Party
+	// Shown is how the caller appears to the tenant.
+	Shown routing.Identity
+	Line  Line
+
+	serial uint32
+}
+
+// NewFile returns a name for a recording that the call has not used. It is the same until the program's next Outcome.
+func (w World) NewFile() sounds.ID { return sounds.ID{Call: w.Call, Take: w.serial} }
+
+// Line is the state of the caller's leg.
+type Line struct {
+	// Admitted says that it has passed the limits, and Listening that it has acknowledged its 200.
+	Admitted, Listening bool
+	// Deaf says that it has none of the codecs in which prompts are played.
+	Deaf    bool
+	Holding bool
+}
+
+// Effects are what a script asks of its call.
+type Effects struct {
+	// Save stores the call before anything else happens.
+	Save bool
+	// Report asks the caller's anchor for one.
+	Report bool
+	// Txn goes with the save, and its result to Committed. The answer to Question goes to Replied, with the Serial.
+	Txn      *notes.Txn
+	Question *Question
+	// Act is a Dial, PickUp or HangUp. One that fails goes to Fail.
+	Act *Verb
+}
+
+// phase is how far the first verb has come. The values are stored.
+type phase uint8
+
+const (
+	fresh   phase = iota
+	playing       // Its prompt has not ended.
+	waiting       // For Until, a key, or an answer.
+	// A Gather that may have lost a key waits until the caller pauses, and then asks again.
+	spoiled
+	apologising
+	// closing is the end of an Answer's or a Record's work at the anchor.
+	closing
+)
+
+// Script is the verbs in progress.
+type Script struct {
+	Verbs []Verb    `cbor:"1,keyasint,omitempty"`
+	Phase phase     `cbor:"2,keyasint,omitempty"`
+	Until time.Time `cbor:"3,keyasint,omitzero"`
+	// Serial numbers prompts, transactions, questions and files. A call's later script must go on from it.
+	Serial uint32 `cbor:"4,keyasint,omitempty"`
+	// Answering says that the caller is to be answered, or has been.
+	Answering bool         `cbor:"5,keyasint,omitempty"`
+	Prompt    media.Prompt `cbor:"6,keyasint,omitzero"`
+	Keypad    keypad       `cbor:"7,keyasint,omitzero"`
+	Entry     entry        `cbor:"8,keyasint,omitzero"`
+	Recording recording    `cbor:"9,keyasint,omitzero"`
+	Unasked   int          `cbor:"10,keyasint,omitempty"`
+
+	last    Outcome
+	effects Effects
+	// sent says that this owner has made the first verb's request, which it makes again at sendAt if that is set.
+	sent   bool
+	sendAt time.Time
+}
+
+// New returns a script that goes on from the Serial of the call's last.
+func New(serial uint32) Script {
+	return Script{Serial: serial, Keypad: keypad{Anchor: media.Keys{On: true}}}
+}
+
+// Restart is for a new Program on the same line.
+func (s *Script) Restart() { s.finish(Outcome{}); s.Verbs, s.last = nil, Outcome{} }
+
+// Doing returns the kind of the verb in progress.
+func (s *Script) Doing() Kind {
+	if len(s.Verbs) == 0 {
+		return Starts
+	}
+	return s.Verbs[0].Kind
+}
+
+// Deadline is when Advance should next be called; zero for never.
+func (s *Script) Deadline() time.Time {
+	if s.Entry.checks > 0 {
+		return s.sendAt
+	}
+	return txn.Earliest(s.Until, s.sendAt)
+}
+
+// Direct adds to the Spec of the caller's anchor.
+func (s *Script) Direct(spec *media.Spec) {
+	spec.Prompt, spec.Keys, spec.Tap = s.Prompt, s.Keypad.Anchor, s.Recording.Tap
+}
+
+// Advance goes as far as the verbs can.
+func (s *Script) Advance(w World, p Program) Effects {
+	for {
+		if len(s.Verbs) == 0 {
+			s.Serial++
+			w.serial = s.Serial
+			s.Verbs, s.last, s.effects.Save = p.Next(w, s.last), Outcome{}, true
+		}
+		left := len(s.Verbs)
+		if s.move(w, p, &s.Verbs[0]); len(s.Verbs) == left {
+			break
+		}
+	}
+	effects := s.effects
+	s.effects = Effects{}
+	return effects
+}
+
+func (s *Script) move(w World, p Program, v *Verb) {
+	if w.Line.Holding && !v.Urgent && (v.Kind == Plays || v.Kind == Gathers) {
+		s.suspend()
+		return
+	}
+	switch v.Kind {
+	case Answers:
+		s.answer(w, v)
+	case Plays:
+		if s.Phase == fresh {
+			s.play(w, v.Sounds, playing)
+		} else if s.played() {
+			s.finish(Outcome{})
+		}
+	case Gathers:
+		s.gather(w, p, v)
+	case Records:
+		s.record(w, v)
+	case Waits:
+		if s.Phase == fresh {
+			s.enter(waiting, w.Now.Add(v.For))
+		} else if txn.Due(s.Until, w.Now) {
+			s.finish(Outcome{})
+		}
+	case Commits, Asks:
+		s.request(w, v)
+	default:
+		s.act(v)
+	}
+}
+
+func (s *Script) enter(p phase, until time.Time) {
+	s.Phase, s.Until, s.Prompt, s.effects.Save = p, until, media.Prompt{}, true
+	s.sent, s.sendAt, s.Entry.checks = false, time.Time{}, 0
+}
+
+// finish ends the first verb. One that has failed takes the others with it.
+func (s *Script) finish(o Outcome) {
+	o.Of = s.Doing()
+	if s.Verbs = s.Verbs[min(1, len(s.Verbs)):]; o.Failed() {
+		s.Verbs = nil
+	}
+	s.enter(fresh, time.Time{})
+	s.last, s.Entry, s.Recording = o, entry{}, recording{}
+}
+
+func (s *Script) play(w World, prompt media.Sounds, p phase) {
+	s.enter(p, time.Time{})
+	s.Serial++
+	s.Prompt = media.Prompt{Number: s.Serial, Tenant: w.Tenant, Sounds: prompt, At: media.InstantOf(w.Now)}
+}
+
+func (s *Script) played() bool { return s.Prompt.Number == 0 }
+
+// suspend has a caller who holds hear the verb from its start afterwards.
+func (s *Script) suspend() {
+	if s.Phase != fresh {
+		s.enter(fresh, time.Time{})
+		s.Entry = entry{}
+	}
+}
+
+func (s *Script) answer(w World, v *Verb) {
+	switch {
+	case !w.Line.Admitted && !s.Answering:
+	case w.Line.Deaf && v.Urgent:
+		s.finish(Outcome{Failure: routing.Incompatible})
+	case w.Line.Deaf:
+		s.effects.Act = new(HangUp(routing.Incompatible))
+	case s.Phase == fresh && s.Answering, txn.Due(s.Until, w.Now):
+		s.finish(Outcome{})
+	case s.Phase != closing && w.Line.Listening:
+		s.Answering = true
+		s.enter(closing, w.Now.Add(answerPause))
+	case s.Phase == fresh:
+		s.Answering = true
+		s.enter(waiting, w.Now.Add(answerTime))
+	}
+}
+
+func (s *Script) request(w World, v *Verb) {
+	if s.Phase == fresh {
+		s.Serial++
+		if s.enter(waiting, time.Time{}); v.Kind == Asks {
+			s.Until = w.Now.Add(askTime)
+		}
+	}
+	switch {
+	case txn.Due(s.Until, w.Now):
+		s.finish(Outcome{Failure: routing.Unavailable})
+	case s.sent && !txn.Expired(&s.sendAt, w.Now):
+	case v.Kind == Asks:
+		s.sent, s.effects.Question = true, new(v.Question)
+	default:
+		numbered := *v.Txn
+		numbered.Number = s.Serial
+		s.sent, s.effects.Txn, s.effects.Save = true, &numbered, true
+	}
+}
+
+func (s *Script) act(v *Verb) {
+	if s.Phase != fresh {
+		s.Keypad.Typed = "" // Somebody is being rung.
+		return
+	}
+	s.enter(waiting, time.Time{})
+	s.Keypad.Typed, s.effects.Act = v.Ahead+s.Keypad.Typed, new(*v)
+	if s.Unasked++; s.Unasked > maxUnasked {
+		s.effects.Act = new(HangUp(routing.Loop))
+	}
+}
+
+// Fail ends a Dial or a PickUp.
+func (s *Script) Fail(why routing.Failure) { s.finish(Outcome{Failure: why}) }
+
+// Committed takes the result of Effects.Txn.
+func (s *Script) Committed(number uint32, result notes.Result) {
+	if s.Doing() == Commits && number == s.Serial {
+		s.finish(Outcome{Result: result})
+	}
+}
+
+// Replied takes the answer to Effects.Question.
+func (s *Script) Replied(serial uint32, reply Reply, err error, now time.Time) {
+	switch {
+	case s.Doing() != Asks || serial != s.Serial:
+	case err != nil:
+		s.sendAt = now.Add(askAgain)
+	default:
+		s.finish(Outcome{Reply: reply})
+	}
+}
+
+// Press takes keys, with a media.Gap where some may have been lost.
+func (s *Script) Press(keys string, way Way, now time.Time) {
+	for _, key := range []byte(keys) {
+		if s.Keypad.press(key, way, now); key != media.Gap {
+			s.Unasked = 0
+		}
+		s.effects.Save = true
+	}
+}
+
+// Report takes a report of the caller's present anchor.
+func (s *Script) Report(r *media.Report, now time.Time) {
+	before := s.Keypad.Anchor
+	s.Press(s.Keypad.Anchor.Take(r.Keyed), ByAudio, now)
+	s.effects.Save = s.effects.Save || s.Keypad.Anchor != before
+	if r.Played != 0 && r.Played == s.Prompt.Number {
+		s.Prompt, s.effects.Save = media.Prompt{}, true
+	}
+	s.Entry.checked = s.Entry.checks > 0
+	s.Recording.report(r.Taped, now)
+}
+
+// Interrupted says that a fault may have held up the caller's keys, or an answer. What waits for them gets more time.
+func (s *Script) Interrupted(now time.Time) {
+	if s.Keypad.Anchor.Listener == 0 && s.Answering { // The next anchor cannot know that it had a forerunner.
+		s.Press(string(media.Gap), ByAudio, now)
+	}
+	s.Recording.heard = now
+	switch doing := s.Doing(); {
+	case s.Until.IsZero():
+	case doing == Gathers && s.Verbs[0].Urgent:
+		if !s.Entry.Repeated { // The caller may have heard none of it.
+			s.Entry.Repeated = true
+			s.enter(fresh, time.Time{})
+		}
+	case doing == Gathers && s.Phase == waiting:
+		s.enter(waiting, txn.Latest(s.Until, now.Add(keyTime)))
+	case doing == Asks:
+		s.Until = now.Add(askTime)
+	case doing == Records && s.Phase == closing:
+		s.Until = now.Add(closeTime)
+	}
+}

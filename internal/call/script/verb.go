@@ -1,0 +1,112 @@
+package script
+
+import (
+	"time"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/media"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sounds"
+)
+
+// Kind is what a Verb does.
+type Kind uint8
+
+// The kinds. The values are stored. Each has a function of the same name that makes its Verb.
+const (
+	Starts Kind = iota // No verb has it. It is in a program's first Outcome.
+	Answers
+	Plays
+	Gathers
+	Dials
+	Waits
+	Commits
+	Records
+	Asks
+	PicksUp
+	HangsUp
+)
+
+// Verb is one thing that the cluster does with a caller.
+type Verb struct {
+	Kind     Kind                  `cbor:"1,keyasint"`
+	Sounds   media.Sounds          `cbor:"2,keyasint,omitempty"`
+	For      time.Duration         `cbor:"3,keyasint,omitempty"`
+	To       directory.Destination `cbor:"4,keyasint,omitempty"`
+	Ahead    string                `cbor:"5,keyasint,omitempty"`
+	File     sounds.ID             `cbor:"6,keyasint,omitzero"`
+	Txn      *notes.Txn            `cbor:"7,keyasint,omitempty"`
+	Question Question              `cbor:"8,keyasint,omitzero"`
+	Cause    routing.Failure       `cbor:"9,keyasint,omitzero"`
+	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm.
+	Lenient bool `cbor:"10,keyasint,omitempty"`
+	// Urgent is for what stands between a caller and an emergency service. An Answer that finds no codec for prompts
+	// fails and leaves the call up. A Gather lasts urgentTime at most, whatever the caller or the anchor does, and begins
+	// again only after the first fault.
+	Urgent bool `cbor:"11,keyasint,omitempty"`
+}
+
+// Answer gives the caller its 200, unless it has had one, and waits until it can hear.
+func Answer() Verb { return Verb{Kind: Answers} }
+
+// Play says something to its end. Keys that are pressed meanwhile are kept for the next Gather.
+func Play(prompt media.Sounds) Verb { return Verb{Kind: Plays, Sounds: prompt} }
+
+// Gather plays a prompt that a key interrupts, and waits so long after it for a first key. It takes keys until the
+// program calls them Complete, or the caller pauses. An entry of which a key may have been lost is asked for again.
+func Gather(prompt media.Sounds, wait time.Duration) Verb {
+	return Verb{Kind: Gathers, Sounds: prompt, For: wait}
+}
+
+// Dial puts the caller through to a destination of the script's tenant. If that is answered the script is over, or gives way
+// to the destination's own, which gets the keys that were typed ahead.
+func Dial(to directory.Destination, ahead string) Verb {
+	return Verb{Kind: Dials, To: to, Ahead: ahead}
+}
+
+// Wait plays the call's music.
+func Wait(d time.Duration) Verb { return Verb{Kind: Waits, For: d} }
+
+// Commit takes holds and changes notes, once, in the same write as the call's save.
+func Commit(txn notes.Txn) Verb { return Verb{Kind: Commits, Txn: &txn} }
+
+// Record takes what the caller says until #, a long silence or the given time. It fails if the store lost any of it.
+func Record(file sounds.ID, longest time.Duration) Verb {
+	return Verb{Kind: Records, File: file, For: longest}
+}
+
+// Ask puts a question. It fails if there is no answer in askTime.
+func Ask(q Question) Verb { return Verb{Kind: Asks, Question: q} }
+
+// PickUp has the caller answer the call that rings an extension. The script is over unless that fails.
+func PickUp(extension string) Verb { return Verb{Kind: PicksUp, To: directory.Destination(extension)} }
+
+// HangUp ends the call.
+func HangUp(cause routing.Failure) Verb { return Verb{Kind: HangsUp, Cause: cause} }
+
+// Question has one of its fields. It is put again after a takeover, so it must do no harm twice.
+type Question struct {
+	Notes *notes.Query `cbor:"1,keyasint,omitempty"`
+	// Seal asks for the file of a recording that has ended.
+	Seal *sounds.ID `cbor:"2,keyasint,omitempty"`
+}
+
+// Reply answers a Question.
+type Reply struct {
+	Page notes.Page
+	// File has no samples if nothing was recorded.
+	File sounds.File
+}
+
+// Outcome is how a verb ended.
+type Outcome struct {
+	Of      Kind
+	Failure routing.Failure
+	Keys    string       // Of a Gather; empty if the caller pressed none.
+	Result  notes.Result // Of a Commit.
+	Reply                // Of an Ask.
+}
+
+// Failed reports whether the verb could not be done. A Commit whose conditions were false has only its Result.
+func (o *Outcome) Failed() bool { return o.Failure != routing.Failure{} }

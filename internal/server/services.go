@@ -1,0 +1,53 @@
+package server
+
+import (
+	"errors"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/call/script"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/server/callstore"
+	"stayline/internal/sip/lamps"
+	"stayline/internal/sounds"
+)
+
+// Office is what a tenant sees of its calls from outside them. No method blocks, and each calls done from any goroutine.
+type Office interface {
+	Show(lamps.Call)
+	FindRinging(wanted lamps.Search, done func(ident.CallID))
+	// Alert calls done once the tenant's webhook has taken it.
+	Alert(alert call.Alert, done func())
+}
+
+// services answers calls' requests. A new kind needs a case here, and nothing of the owner.
+type services struct {
+	office Office
+	store  *callstore.Store
+	seal   sounds.Sealer
+}
+
+func (s services) serve(request call.Request, answer func(call.Event)) {
+	switch r := request.(type) {
+	case call.FindRinging:
+		s.office.FindRinging(r.Wanted, func(id ident.CallID) { answer(call.FoundRinging{Call: id}) })
+	case call.Alert:
+		s.office.Alert(r, func() { answer(call.Alerted{}) })
+	case call.Ask:
+		s.ask(r.Question, func(reply script.Reply, err error) { answer(call.Replied{Serial: r.Serial, Reply: reply, Err: err}) })
+	}
+}
+
+func (s services) ask(q script.Question, done func(script.Reply, error)) {
+	switch {
+	case q.Notes != nil:
+		s.store.Read(*q.Notes, func(page notes.Page, err error) { done(script.Reply{Page: page}, err) })
+	case q.Seal != nil:
+		s.seal(*q.Seal, func(file sounds.File, err error) {
+			if errors.Is(err, sounds.ErrEmpty) {
+				err = nil
+			}
+			done(script.Reply{File: file}, err)
+		})
+	}
+}

@@ -26,6 +26,17 @@ Two more were thought through and not built:
 No design keeps the connection, keeps P3 and has an owner within a bound, since [the bytes cannot be withdrawn](bug-old-request-follows-the-claim.md). A bound is needed: where only the end's TCP is stalled, an end with SRTP has indexes for about 5 s without an owner, and would then fall silent against P1.
 Within 4 s the heir's TCP tries three times, where 1 s allowed one, so a single lost segment had been enough for the bug. The 4 s count only while the gate is open and the address has been drawn here, so a slow move resets nothing. At first they also ran while a message waited for a backup, and with slow disks a phone of a healthy server then reconnected.
 
-**Cost.** A phone that has a request outstanding at its call's takeover, and stays out of reach for 4 s more, loses its connection then and not after 30 s. Until then the other end's hold or BYE waits, as do inherited lamps. A holder that gives no answer at all is waited for for 4 s, and a message waits for its call's owner for 32 s in place of 5.
+**Cost.** A phone that has a request outstanding at its call's takeover, and stays out of reach for 4 s more, loses its connection then and not after 30 s. Until then the other end's hold or BYE waits, as do inherited lamps. A message waits for its call's owner for 32 s in place of 5.
 
 **Test.** `TestAMessageThatCountsAsDeliveredCanNoLongerArrive`, `TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages` and `test/repro/old-request-reaches-an-end-late`.
+
+## Two claims that still did not wait
+
+A call that needed a new anchor was claimed at once, and any call was claimed after its holder had said nothing for 4 s. Neither knew that the old owner's last request had arrived.
+
+Now every claim waits for the word of each holder. A call without audio is claimed on the answer itself and not in the next round, so it pays one round trip between two servers. A holder that says nothing has a hung loop or a bad link, and is replaced for that; its heir is then asked.
+If it cannot be replaced, the call goes on without an owner for as long. That costs time, where the time limit could cost P3. A fixed address that could not be opened has no connections, and its holder says so.
+
+`TestNoCallIsClaimedWithoutItsHoldersWord` failed for both kinds before.
+
+The reset after 4 s was looked at again, and stays. An heir that went on under the old epoch would break the rule that a takeover raises it. Sealing other text once the peer's ACK has shown that it has none of the old would use a record number twice, since the old text may have been seen on its way.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/marks"
@@ -44,6 +45,15 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 		*closers = append(*closers, in.transport.Close)
 	}
 	return err
+}
+
+// undelivered implements holder.Undelivered. A fixed address has no marks, so without sockets it has no connections.
+func (in *incarnation) undelivered(ip netip.Addr, of []ident.CallID, done func(map[ident.CallID]bool)) {
+	if in.unopened[ip].Fixed {
+		done(nil)
+		return
+	}
+	in.transport.Undelivered(ip, of, done)
 }
 
 // carrierListens reports whether a trunk's host answers its probes over connections that we open.

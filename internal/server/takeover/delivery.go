@@ -4,17 +4,12 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/callstore"
-	"stayline/internal/sip/txn"
 )
-
-// deliveryTime is how long claims wait for a holder that gives no answer. It outlasts a fetch of marks.
-const deliveryTime = 4 * time.Second
 
 type lostCall struct {
 	owner ident.Incarnation
@@ -25,31 +20,48 @@ type lostCall struct {
 type pending struct {
 	Bid
 	listed callstore.Listed
+	// awaited has the addresses whose connections may hold its messages.
+	awaited []netip.Addr
 }
+
+func (b *pending) key() lostCall { return lostCall{b.Was.Owner, b.Was.ID} }
 
 // claimDelivered claims each call once no connection holds a message of its lost owner's. Such a message cannot be
 // withdrawn, and the end would otherwise obey it under the next epoch (journal/bug-old-request-follows-the-claim.md).
-func (t *Takeover) claimDelivered(l *loss, bids []pending) {
-	if t.do.AskDelivery != nil {
-		for _, b := range bids {
-			var ips []netip.Addr
+// Only an address's holder can say so. One that says nothing is replaced, and its heir is asked.
+// Calls that are not paced are claimed as soon as that is known, and the others in rounds.
+func (t *Takeover) claimDelivered(l *loss, bids []*pending) {
+	for _, b := range bids {
+		if t.undelivered[b.key()] = b; t.do.AskDelivery != nil {
 			for _, end := range b.Was.Summary.Ends {
-				ips = append(ips, end.Signal)
+				b.awaited = append(b.awaited, end.Signal)
 			}
-			t.undelivered[lostCall{l.account.Lost, b.Was.ID}] = ips
 		}
 	}
+	t.claimClear(slices.DeleteFunc(slices.Clone(bids), func(b *pending) bool { return b.Paced }))
 	t.claimRound(l, bids)
 }
 
+// claimClear makes those of the bids that wait for no holder.
+func (t *Takeover) claimClear(bids []*pending) {
+	var ready []Bid
+	for _, b := range bids {
+		if t.undelivered[b.key()] == b && len(t.awaitedAt(b)) == 0 {
+			delete(t.undelivered, b.key())
+			ready = append(ready, b.Bid)
+		}
+	}
+	t.do.Claim(ready)
+}
+
 // claimRound asks again each time, since a holder that is not ready gives no answer.
-func (t *Takeover) claimRound(l *loss, bids []pending) {
-	if len(bids) == 0 {
+func (t *Takeover) claimRound(l *loss, bids []*pending) {
+	if bids = slices.DeleteFunc(bids, func(b *pending) bool { return t.undelivered[b.key()] != b }); len(bids) == 0 {
 		return
 	}
 	asked := map[netip.Addr][]ident.CallID{}
 	for _, b := range bids {
-		for _, ip := range t.awaitedAt(l, b.Bid) {
+		for _, ip := range t.awaitedAt(b) {
 			asked[ip] = append(asked[ip], b.Was.ID)
 		}
 	}
@@ -59,19 +71,13 @@ func (t *Takeover) claimRound(l *loss, bids []pending) {
 	before := t.View
 	t.Loop.After(claimAfter, func() {
 		t.Loop.Hurry(func() {
-			var ready []Bid
-			var waiting []pending
 			for _, b := range bids {
-				if len(t.awaitedAt(l, b.Bid)) > 0 {
+				if len(t.awaitedAt(b)) > 0 {
 					t.followMoves(b.listed, before)
-					waiting = append(waiting, b)
-				} else {
-					delete(t.undelivered, lostCall{l.account.Lost, b.Was.ID})
-					ready = append(ready, b.Bid)
 				}
 			}
-			t.do.Claim(ready)
-			t.claimRound(l, waiting)
+			t.claimClear(bids)
+			t.claimRound(l, bids)
 		})
 	})
 }
@@ -83,22 +89,20 @@ func (t *Takeover) followMoves(call callstore.Listed, before *cluster.View) {
 	}
 }
 
-// awaitedAt returns the addresses for whose holders a bid still waits. A call that another loss has silenced waits for none.
-func (t *Takeover) awaitedAt(l *loss, b Bid) []netip.Addr {
-	if t.Plan.NeedsNewAnchor(b.Was.Summary) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(t.undelivered[lostCall{l.account.Lost, b.Was.ID}]), func(ip netip.Addr) bool {
-		return !t.View.Reachable(ip) || t.Now().Sub(txn.Latest(t.answeredAt[ip], l.account.ListedAt)) >= deliveryTime
-	})
+// awaitedAt returns the addresses for whose holders a bid still waits. The connections of one that is gone went with it.
+func (t *Takeover) awaitedAt(b *pending) []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(b.awaited), func(ip netip.Addr) bool { return !t.View.Reachable(ip) })
 }
 
 // Delivered takes a holder's answer to AskDelivery.
 func (t *Takeover) Delivered(answer peer.Delivery) {
-	t.answeredAt[answer.IP] = t.Now()
+	var silent []*pending
 	for _, id := range answer.Calls {
-		if key := (lostCall{answer.Lost, id}); t.undelivered[key] != nil {
-			t.undelivered[key] = slices.DeleteFunc(t.undelivered[key], func(ip netip.Addr) bool { return ip == answer.IP })
+		if b := t.undelivered[lostCall{answer.Lost, id}]; b != nil {
+			if b.awaited = slices.DeleteFunc(b.awaited, func(ip netip.Addr) bool { return ip == answer.IP }); !b.Paced {
+				silent = append(silent, b)
+			}
 		}
 	}
+	t.claimClear(silent)
 }

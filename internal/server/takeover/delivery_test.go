@@ -22,7 +22,7 @@ func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
 	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
 	view.Addresses = map[netip.Addr]cluster.Address{here: {IP: here, Holder: self}, there: {IP: there, Holder: other}}
 	s, began := survivor(loop, view, tally{self: self}), loop.Now()
-	deliveredAfter := map[ident.CallID]time.Duration{"quiet": 0, "slow": 300 * time.Millisecond, "deaf": 5 * deliveryTime}
+	deliveredAfter := map[ident.CallID]time.Duration{"quiet": 0, "slow": 300 * time.Millisecond, "deaf": 20 * time.Second}
 	s.do.AskDelivery = func(to ident.Incarnation, question peer.Delivery) {
 		if to != view.Addresses[question.IP].Holder {
 			t.Errorf("server %d is asked about %v", to, question.IP)
@@ -44,7 +44,7 @@ func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
 	s.do.Reserve = func([]netip.AddrPort) {}
 	s.NoteFences()
 	s.takeShare(s.lost[lost], listing)
-	loop.Advance(6 * deliveryTime)
+	loop.Advance(24 * time.Second)
 	for id, delivered := range deliveredAfter {
 		if late := claimedAfter[id] - delivered; claimedAfter[id] == 0 || late < 0 || late > 2*claimAfter {
 			t.Errorf("the %s call is claimed after %v", id, claimedAfter[id])
@@ -68,11 +68,38 @@ func TestAWaitingCallsAudioFollowsItsAddress(t *testing.T) {
 	s.NoteFences()
 	owned := cluster.Owned{ID: "deaf", Owner: lost, Via: ip, Summary: cluster.CallSummary{Ends: []cluster.End{{Signal: ip, Anchor: anchor}}}}
 	s.takeShare(s.lost[lost], &callstore.Listing{Calls: []callstore.Listed{{Owned: owned, Anchors: []media.Spec{{Anchor: anchor}}}}})
-	loop.Advance(deliveryTime / 4)
+	loop.Advance(time.Second)
 	drained := *view
 	drained.Addresses = map[netip.Addr]cluster.Address{ip: {IP: ip, Holder: other, Epoch: 3, Planned: true}}
 	s.View = &drained
 	if loop.Advance(2 * claimAfter); !slices.Equal(orderedAt, []ident.Incarnation{self, other}) {
 		t.Errorf("the anchor was ordered at the servers %v", orderedAt)
+	}
+}
+
+func TestNoCallIsClaimedWithoutItsHoldersWord(t *testing.T) {
+	const lost, self, other = ident.Incarnation(1), ident.Incarnation(2), ident.Incarnation(3)
+	here, there, gone := netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.3"), netip.MustParseAddrPort("192.0.2.1:10000")
+	for name, anchor := range map[string]netip.AddrPort{"has its audio": {}, "needs a new anchor": gone} {
+		view, loop := parttest.View(3), looptest.New()
+		view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+		view.Addresses = map[netip.Addr]cluster.Address{here: {IP: here, Holder: self}, there: {IP: there, Holder: other}}
+		s, claims := survivor(loop, view, tally{self: self}), 0
+		s.do.AskDelivery, s.do.Reserve = func(ident.Incarnation, peer.Delivery) {}, func([]netip.AddrPort) {}
+		s.do.Claim = func(bids []Bid) { claims += len(bids) }
+		s.NoteFences()
+		summary := cluster.CallSummary{Answered: true, Ends: []cluster.End{{Signal: here, Anchor: anchor}, {Signal: there}}}
+		s.takeShare(s.lost[lost], &callstore.Listing{Calls: []callstore.Listed{{Owned: cluster.Owned{ID: "call", Owner: lost, Via: here, Summary: summary}}}})
+		s.Delivered(peer.Delivery{Lost: lost, IP: here, Calls: []ident.CallID{"call"}})
+		if loop.Advance(time.Minute); claims > 0 {
+			t.Errorf("a call that %s was claimed while a holder said nothing", name)
+		}
+		s.Delivered(peer.Delivery{Lost: lost, IP: there, Calls: []ident.CallID{"call"}})
+		if anchor.IsValid() && claims == 0 {
+			t.Error("a silent call waits for the next round")
+		}
+		if loop.Advance(time.Second); claims != 1 {
+			t.Errorf("a call that %s was claimed %d times", name, claims)
+		}
 	}
 }

@@ -62,7 +62,7 @@ func (t *Takeover) sweep(inc ident.Incarnation, l *loss) {
 }
 
 // takeShare reopens the audio of all of this server's share before it claims any. The calls whose audio waits for
-// a re-INVITE are claimed at once, and the others a moment later.
+// a re-INVITE are claimed first, and the others a moment later.
 func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	l.resweep.Start(t.Loop, sweepEvery, t.Reconcile)
 	if found == nil {
@@ -79,21 +79,16 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	for _, o := range share {
 		t.reopen(o)
 	}
-	var silent []Bid
-	var paced []pending
+	var bids []*pending
 	for _, o := range share {
 		if l.inheriting[o.ID] {
 			continue
 		}
-		if b := t.inherit(l, o.Owned); o.Summary.Answered && t.Plan.NeedsNewAnchor(o.Summary) {
-			silent = append(silent, b)
-		} else {
-			b.Paced = true
-			paced = append(paced, pending{b, o})
-		}
+		b := t.inherit(l, o.Owned)
+		b.Paced = !o.Summary.Answered || !t.Plan.NeedsNewAnchor(o.Summary)
+		bids = append(bids, &pending{Bid: b, listed: o})
 	}
-	t.do.Claim(silent)
-	t.claimDelivered(l, paced)
+	t.claimDelivered(l, bids)
 }
 
 // inherit counts a lost server's call as this server's until the bid for it is settled.

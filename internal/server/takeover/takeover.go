@@ -14,7 +14,6 @@ package takeover
 
 import (
 	"net/netip"
-	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
@@ -70,10 +69,8 @@ type Takeover struct {
 	recent   []*loss                          // The last few, also after that.
 	// final has the ledger's answer to the fence of each server in the view. That is nil while it is awaited.
 	final map[ident.Incarnation]*ledger.Fenced
-	// undelivered has, for each call that waits to be claimed, the addresses whose connections may hold its messages.
-	undelivered map[lostCall][]netip.Addr
-	// answeredAt is when the holder of each address last answered AskDelivery.
-	answeredAt map[netip.Addr]time.Time
+	// undelivered has the calls that wait to be claimed.
+	undelivered map[lostCall]*pending
 }
 
 // New returns a Takeover that knows of no loss until NoteFences.
@@ -81,6 +78,6 @@ func New(env *part.Env, effects Effects) *Takeover {
 	return &Takeover{
 		Env: env, do: effects,
 		ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
-		final: map[ident.Incarnation]*ledger.Fenced{}, undelivered: map[lostCall][]netip.Addr{}, answeredAt: map[netip.Addr]time.Time{},
+		final: map[ident.Incarnation]*ledger.Fenced{}, undelivered: map[lostCall]*pending{},
 	}
 }

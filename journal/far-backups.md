@@ -47,7 +47,7 @@ Two servers with leases each reach a majority of the members, so one member reac
 | A member passes a holder's greeting on, as it does an heir's | Each way that works would make a replica under the same name. And gob numbers its types by process, so the member's greeting and the holder's batches can clash. |
 | **A member passes bytes, and the holder shakes hands through it** (chosen) | Only the first way to finish is greeted. It needs level 2. |
 
-A link through a member is replaced every minute, which finds the direct way again. Phones do not wait for a backup that is set aside to be filled, so for a second or two after a cut's fence the marks are in one site only.
+A link through a member is replaced every minute, which finds the direct way again. Phones do not wait for a backup that is set aside to be filled, so after a cut's fence the marks are in one site only until the fenced servers have rejoined. That took 5 s in one run.
 
 **Why calls were lost, and not only connections.** We guessed that the heir cleared them. It cleared none. Each lost call had an end that sent a re-INVITE, UPDATE or REFER into the dead connection, reconnected, and did not send it again.
 It hung up 32 s later on its own time-out, as RFC 3261 §12.2.1.2 tells it to, while its audio flowed. No server has that request or, under TLS, the keys to read it. So such a call can be kept only by keeping its connection.

@@ -6,11 +6,9 @@ None of these is traced. Most were seen on a crowded machine.
 |---|---|
 | `gray-slow-disks-stall-takeover` broke P1, with up to 43 calls lost. An heir once sent nothing new on its connections for 16 s. | 5 of 18 runs |
 | A passing run of that script had a wrong bill and a missing re-INVITE. | Once |
-| A call that needs a new anchor, or whose holder is silent for 4 s, is claimed without knowing that its old owner's last request has arrived. | By reading |
 | A server that tries a dead uplink again silences its calls for about 3.7 s each time. | |
 | Sites with ARP behind routers stay silent across a cut. | |
 | After the leader's site is lost, fences commit up to 700 ms after the election. `store/etcd/hedge.go` is suspected. | |
 | With slow hooks `silent_ms` is up to 2.1 s too long. A brief lapse of the lease restarts a hook that is running. | |
 | With moves of 20 s, a call that was answered during one was billed 20 s short without a doubt. | Once, before such answers got a doubt; not run again |
-| After repeated cuts of an uplink, INVITEs on TCP rang up to 31 s late. | Once |
 | In a roll from fcf2955, the webhook's records differed from the listed ones in `doubt_ms`. | 13 records |

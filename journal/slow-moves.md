@@ -36,6 +36,18 @@ It gives up the scenario's goal of 2,200 ms at the 99th percentile, which only a
 
 The first way stays for an address that its holder cannot serve, and for a cluster whose upgrade is not finished.
 
+## Connections at an heir whose address is on its way
+
+The heir sent at once what each phone might lack. The ACKs went to the old place, so its kernel backed off: with a move of 2 s, the try that worked was the one 3 s after the first. Calls wait for that ACK, and were claimed 3,743 ms after the loss, over a second after their audio was back.
+With a move of 100 ms the same cost 1 s. A probe after 250 ms did not help, since Linux answers one in 500 ms.
+
+The heir now makes its sockets at once, and writes to them when the address has come. Making the sockets only then would put thousands of system calls behind the move.
+
+The phones back off too, and only an outage of the heir's own made it look for that. Now it looks at every adopted connection 1.1 s after the address has come. Where bytes are still missing it sends [the hints](bug-phone-unheard-after-outage.md), and dates what then arrives from the adoption, so that an INVITE which has waited for seconds is refused and does not ring.
+In a test the phone was unheard for 13.3 s before, and its INVITE counted as new.
+
+We expected that to explain INVITEs that rang 31 s late after repeated cuts of an uplink. It did not: most of those were on UDP. The cluster had been deaf for 22 s, since only the first of four cuts led to a takeover, and the first copy to arrive was the caller's last. Nothing in a copy says how old it is.
+
 ## Numbers
 
 `slow-moves` cut down to 4 servers, 700 phones and 70 calls, with a lease of 160 ms, on three cores of a busy machine. Worst silence in ms, one run each:

@@ -18,9 +18,6 @@ const (
 	// an ACK, so the peer has as long to send again what is missing as it has for the rest of any message.
 	gapCheckEvery = messageTimeout / 2
 	gapChecks     = 4
-	// backlogProbe is when a peer is made to say how much it has of bytes that count as sent, once the network has
-	// followed the address. The kernel would wait 3 s, repeat bytes that the peer has, and take all that time for a round trip.
-	backlogProbe = 250 * time.Millisecond
 )
 
 // arrival is a connection of the address's last holder, on its way to being served here.
@@ -110,9 +107,8 @@ func (a *arrival) serve(c *stream, secure *tlsrecord.Conn) (wanted bool) {
 	if c.writer.start(); c.state.Suspected() {
 		c.writer.pong()
 		watchForBackOff(c, uint32(unsent))
-	}
-	if unsent < len(a.TCP.Unacknowledged) {
-		time.AfterFunc(backlogProbe, func() { c.wire.missesBytes() })
+	} else {
+		catchUp(c, now, unsent < len(a.TCP.Unacknowledged))
 	}
 	awaitBackOff(c, c.state.Heard())
 	c.site.t.group.Go(c.reader.run)

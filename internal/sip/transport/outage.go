@@ -7,8 +7,11 @@ import (
 	"stayline/internal/sip/connection"
 )
 
-// longestBackOff is the most that TCP waits between two tries.
-const longestBackOff = 2 * time.Minute
+const (
+	// longestBackOff is the most that TCP waits between two tries.
+	longestBackOff = 2 * time.Minute
+	backOffPoll    = 250 * time.Millisecond
+)
 
 // lastOutage returns the last time in which nothing could leave, because the gate was shut or the process paused.
 func (t *Transport) lastOutage() (from, to clock.Boot, over bool) {
@@ -52,7 +55,7 @@ func (t *Transport) unservedSince(now, heard clock.Boot) clock.Boot {
 // watchForBackOff finds out whether a peer holds bytes back, once it has been sent something beyond an offset.
 // That acknowledges what the last holder had, and so releases whatever waited only for that.
 func watchForBackOff(c *stream, offset uint32) {
-	time.AfterFunc(backlogProbe, func() {
+	time.AfterFunc(backOffPoll, func() {
 		answered := c.wire.written.Load() > offset && c.wire.waiting() == 0
 		switch {
 		case !c.isOpen() || c.wire.info().Bytes_received > 0:

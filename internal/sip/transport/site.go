@@ -52,6 +52,8 @@ type site struct {
 	backup    Backup // Nil if there is none.
 	arrivals  *arrivals
 	claims    claims
+	// travelling ends when the network has followed the address here.
+	travelling context.Context
 
 	mu        sync.Mutex
 	listeners []syscall.RawConn
@@ -81,7 +83,7 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 		s.backup = t.cfg.Backups(s.ctx, address)
 	}
 	inherits := s.backup != nil && address.Epoch > 1
-	s.arrivals = newArrivals(s, inherits)
+	s.arrivals, s.travelling = newArrivals(s, inherits), s.awaitDrawn(inherits)
 	if inherits {
 		last, returns := t.closing.Load(ip)
 		t.group.Go(func() {

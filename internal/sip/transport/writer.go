@@ -131,6 +131,7 @@ func seal(secure *tlsrecord.Conn, messages []connection.Message) (data []byte, k
 // flush sends what confirmed marks have, and reports whether the stream can go on.
 func (w *writer) flush() bool {
 	c := w.stream
+	<-c.site.travelling.Done()
 	data := ask(c, (*connection.Machine).Release)
 	if len(data) == 0 {
 		return true

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -113,6 +114,30 @@ func TestAChallengedReinviteOfATakeoverWaitsForAnotherTurn(t *testing.T) {
 		expect(w, "the re-INVITEs", len(times), 2)
 		expect(w, "the time between them", times[1].Sub(times[0]), 2*latency+w.Pace("", w.now).Sub(w.now))
 	})
+}
+
+func TestAPacedReinviteAnswersTheChallengeThatAProbeHasDrawn(t *testing.T) {
+	for nonce, turns := range map[string]int{"n": 1, "another": 2} { // That which the carrier wants for an INVITE.
+		w := newWorld(t, crashFixed, -1)
+		carrier := w.carrier("first")
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		invites := 0
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			wanted := `nonce="n"`
+			if req.IsInvite() {
+				invites, wanted = invites+1, `nonce="`+nonce+`"`
+			}
+			if given := req.GetHeader("Authorization"); !req.IsAck() && (given == nil || !strings.Contains(given.Value(), wanted)) {
+				return sipgo.StatusUnauthorized, `WWW-Authenticate: Digest realm="first", ` + wanted + "\r\n"
+			}
+			return 0, ""
+		}
+		w.turnEvery, w.lastTurn = time.Second, w.now.Add(5*time.Second)
+		w.crash(3 * time.Second)
+		w.wait(8 * time.Second)
+		w.talks(a, b)
+		expect(w, "the re-INVITEs", invites, turns)
+	}
 }
 
 func TestProbesKeepToACarriersRateAndHoldUpNoTakeover(t *testing.T) {

@@ -3,7 +3,6 @@ package leg
 import (
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/provision/directory"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/txn"
 )
@@ -15,13 +14,25 @@ type credentials struct {
 }
 
 // answer reports whether the response is a challenge that it could answer.
-func (c *credentials) answer(res *sipgo.Response, trunk directory.Trunk, uri string, body []byte) bool {
-	if trunk.Username == "" || !c.Challenges.Take(res, true) {
+func (c *credentials) answer(s Side, res *sipgo.Response, uri string, body []byte) bool {
+	if s.TrunkOf(s.Leg).Username == "" || !c.Challenges.Take(res, true) {
 		return false
 	}
+	c.sign(s, auth.Request{Method: res.CSeq().MethodName, URI: uri, Body: body})
+	return true
+}
+
+// anticipate answers the leg's last challenge before it is made again (RFC 3261 §22.3).
+func (c *credentials) anticipate(s Side, request auth.Request) {
+	c.Challenges = s.challenges.Carried()
+	c.sign(s, request)
+}
+
+func (c *credentials) sign(s Side, request auth.Request) {
+	trunk := s.TrunkOf(s.Leg)
 	c.Fields = ""
-	for _, h := range c.Challenges.Answer(auth.Request{Method: res.CSeq().MethodName, URI: uri, Body: body}, trunk.Username, trunk.Password) {
+	for _, h := range c.Challenges.Answer(request, trunk.Username, trunk.Password) {
 		c.Fields = c.Fields.With(h.Name(), h.Value())
 	}
-	return true
+	s.challenges = c.Challenges.Carried()
 }

@@ -26,6 +26,7 @@ import (
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/session"
 	"stayline/internal/sip/txn"
@@ -86,6 +87,7 @@ type Leg struct {
 	probeAt     time.Time       // When the end is next asked whether it is there.
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
+	challenges  auth.Challenges // The last that its carrier made.
 }
 
 // Place is what the call keeps with a leg. The leg itself reads none of it.

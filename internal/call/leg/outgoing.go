@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
@@ -145,6 +146,9 @@ func (o *Outgoing) open(s Side) {
 	s.Out = o
 	s.Queue.withdraw()
 	o.Seq, o.Version = s.Next(), s.Session.Number(&o.Offer, s.Rand)
+	if o.paced { // A challenge would cost it another turn.
+		o.Credentials.anticipate(s, auth.Request{Method: sipgo.INVITE, URI: o.dialog(s.Leg).URI(), Body: o.content(s.Leg, "").Body})
+	}
 	o.start(s)
 }
 
@@ -249,7 +253,7 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 	case res.IsProvisional():
 		o.proceeding(s, res)
 	case s.State != Clearing && !res.IsSuccess() &&
-		(o.Credentials.answer(res, s.TrunkOf(s.Leg), o.dialog(s.Leg).URI(), o.content(s.Leg, "").Body) || o.first() && s.Timer.Raise(res)):
+		(o.Credentials.answer(s, res, o.dialog(s.Leg).URI(), o.content(s.Leg, "").Body) || o.first() && s.Timer.Raise(res)):
 		s.Queue.withdraw()
 		o.Seq, o.RSeq, o.Forks, o.Early, s.Save = s.Next(), 0, nil, early{}, s.Save || o.first() || o.replacing()
 		o.startInTurn(s)

@@ -153,7 +153,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	case res.IsProvisional():
 		r.Provisional()
 		return
-	case r.Method != sipgo.CANCEL && !res.IsSuccess() && r.Credentials.answer(res, s.TrunkOf(s.Leg), cmp.Or(r.Fork, &s.Dialog).URI(), r.Content.Body):
+	case r.Method != sipgo.CANCEL && !res.IsSuccess() && r.Credentials.answer(s, res, cmp.Or(r.Fork, &s.Dialog).URI(), r.Content.Body):
 		r.Client = txn.Client{Method: r.Method}
 		return
 	}

@@ -51,7 +51,7 @@ func (u *Unwanted) response(s Side, res *sipgo.Response) bool {
 	switch f := (*u)[i]; {
 	case res.IsProvisional():
 		f.Provisional()
-	case !res.IsSuccess() && f.Credentials.answer(res, s.TrunkOf(s.Leg), f.Dialog.URI(), nil):
+	case !res.IsSuccess() && f.Credentials.answer(s, res, f.Dialog.URI(), nil):
 		f.start(s)
 	default:
 		*u = slices.Delete(*u, i, i+1)

@@ -77,6 +77,9 @@ func (c *Challenges) Take(response *sipgo.Response, insist bool) bool {
 	return len(offers) > 0
 }
 
+// Carried returns a copy for another request, which has drawn none yet.
+func (c *Challenges) Carried() Challenges { return Challenges{Open: slices.Clone(c.Open)} }
+
 // Request is what a digest signs.
 type Request struct {
 	Method sipgo.RequestMethod

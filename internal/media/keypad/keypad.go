@@ -117,7 +117,7 @@ func (l *Listener) advance(p packet.RTP) int16 {
 }
 
 func parse(p packet.RTP) (e event, isPress bool) {
-	_, payload, _ := p.Split()
+	payload := p.Payload()
 	if len(payload) < 4 || int(payload[0]) >= len(keys) {
 		return e, false
 	}

@@ -1,4 +1,4 @@
-// Package music makes the RTP packets of music on hold.
+// Package music makes the RTP packets that an anchor itself sends: music on hold, tones and prompts.
 package music
 
 import (
@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/zaf/g711"
+
+	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
 
@@ -18,13 +21,7 @@ const (
 	keepAliveFrames = int64(5 * time.Second / FrameTime)
 )
 
-// The payload types of G.711 (RFC 3551 §6).
-const (
-	PCMU = 0
-	PCMA = 8
-)
-
-// Player is one listener's music, as an RTP stream of its own. The stream of the listener's peer is
+// Player is all that one listener is played, as an RTP stream of its own. The stream of the listener's peer is
 // left as it is, so that neither's sequence numbers step back, and no counter has to be stored.
 type Player struct {
 	ssrc      uint32
@@ -39,7 +36,7 @@ type Player struct {
 
 // NewPlayer starts a stream. It serves every hold of one listener, since some phones accept only a few SSRCs.
 func NewPlayer() *Player {
-	return &Player{ssrc: rand.Uint32(), sequence: uint16(rand.N(1 << 15)), timestamp: rand.Uint32()}
+	return &Player{ssrc: rand.Uint32(), sequence: uint16(rand.N(1 << 15)), timestamp: rand.Uint32(), begins: true}
 }
 
 // Cue plays 8 kHz samples from their start, in a loop. Without any it plays the built-in music.
@@ -53,25 +50,45 @@ func (p *Player) Cue(samples []int16) {
 // Next writes the next packet into buffer. Frame counts FrameTimes on the caller's clock. It returns nil
 // for a payload type other than G.711's.
 func (p *Player) Next(buffer []byte, frame int64, payloadType uint8) packet.RTP {
-	if payloadType != PCMU && payloadType != PCMA {
+	if payloadType != media.TypePCMU && payloadType != media.TypePCMA {
 		return nil
 	}
-	encode, second := muLaw, payloadType
-	if payloadType == PCMA {
-		encode = aLaw
+	law := g711.EncodeUlawFrame
+	if payloadType == media.TypePCMA {
+		law = g711.EncodeAlawFrame
 	}
-	if p.begins {
-		second, p.begins = second|0x80, false // The marker (RFC 3551 §4.1).
+	out := p.header(buffer, frame, payloadType, rate)
+	for left := frameSize; left > 0; p.position %= len(p.samples) {
+		part := p.samples[p.position:min(p.position+left, len(p.samples))]
+		out, left, p.position = Encode(out, part, law), left-len(part), p.position+len(part)
 	}
-	p.sequence++
-	out := binary.BigEndian.AppendUint16(append(buffer[:0], 0x80, second), p.sequence)
-	out = binary.BigEndian.AppendUint32(out, p.timestamp+uint32(frame)*uint32(frameSize))
-	out = binary.BigEndian.AppendUint32(out, p.ssrc)
-	for range frameSize {
-		out = append(out, encode(p.samples[p.position]))
-		if p.position++; p.position == len(p.samples) {
-			p.position = 0
-		}
+	return out
+}
+
+// Carry is Next for a payload in the codec that the end is played, such as a prompt's. It returns nil without one.
+func (p *Player) Carry(buffer []byte, frame int64, codecs *media.Codecs, payload []byte) packet.RTP {
+	const opusRate = 48_000 // RFC 7587 §4.1.
+	switch {
+	case payload == nil:
+		return nil
+	case codecs.Play == media.Opus:
+		return append(p.header(buffer, frame, codecs.Opus, opusRate), payload...)
+	case codecs.Play == media.PCMA:
+		return append(p.header(buffer, frame, media.TypePCMA, rate), payload...)
+	}
+	return append(p.header(buffer, frame, media.TypePCMU, rate), payload...)
+}
+
+func (p *Player) header(buffer []byte, frame int64, payloadType uint8, clockRate uint32) packet.RTP {
+	marked := p.begins // RFC 3551 §4.1.
+	p.sequence, p.begins = p.sequence+1, false
+	return packet.NewRTP(buffer, payloadType, marked, p.sequence, p.timestamp+uint32(frame)*(clockRate/uint32(time.Second/FrameTime)), p.ssrc)
+}
+
+// Encode appends samples in one of G.711's laws.
+func Encode(out []byte, samples []int16, law func(int16) byte) []byte {
+	for _, sample := range samples {
+		out = append(out, law(sample))
 	}
 	return out
 }
@@ -91,3 +108,6 @@ func (p *Player) KeepAlive(buffer []byte, frame int64) packet.RTCP {
 	out = binary.BigEndian.AppendUint32(append(out, 0x81, description, 0, 3), p.ssrc)
 	return append(append(out, cname, 5), "music\x00"...)
 }
+
+// Samples returns what was last cued. The caller does not change it.
+func (p *Player) Samples() []int16 { return p.samples }

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/pion/rtcp"
+	"github.com/zaf/g711"
+
+	"stayline/internal/media"
 )
 
 // The decoders follow G.711's tables 1 and 2, scaled to 16 bits.
@@ -28,26 +31,26 @@ func fromALaw(code byte) int {
 func TestEverySampleIsCodedWithinItsStep(t *testing.T) {
 	for sample := math.MinInt16; sample <= math.MaxInt16; sample++ {
 		allowed := math.Abs(float64(sample))/32 + 9
-		for law, got := range map[string]int{"mu": fromMuLaw(muLaw(int16(sample))), "A": fromALaw(aLaw(int16(sample)))} {
+		for law, got := range map[string]int{"mu": fromMuLaw(g711.EncodeUlawFrame(int16(sample))), "A": fromALaw(g711.EncodeAlawFrame(int16(sample)))} {
 			if math.Abs(float64(got-sample)) > allowed {
 				t.Fatalf("%s-law turns %d into %d", law, sample, got)
 			}
 		}
 	}
-	if muLaw(0) != 0xff || aLaw(0) != 0xd5 {
-		t.Errorf("silence is %#x and %#x", muLaw(0), aLaw(0))
+	if g711.EncodeUlawFrame(0) != 0xff || g711.EncodeAlawFrame(0) != 0xd5 {
+		t.Errorf("silence is %#x and %#x", g711.EncodeUlawFrame(0), g711.EncodeAlawFrame(0))
 	}
 }
 
 func TestStreamGoesOnAcrossHolds(t *testing.T) {
 	p := NewPlayer()
 	p.Cue([]int16{0, 8000, -8000})
-	first := p.Next(nil, 10, PCMA)
-	if want := bytes.Repeat([]byte{aLaw(0), aLaw(8000), aLaw(-8000)}, 54)[:160]; !bytes.Equal(first[12:], want) || first[1] != 0x80|PCMA {
+	first := p.Next(nil, 10, media.TypePCMA)
+	if want := bytes.Repeat([]byte{g711.EncodeAlawFrame(0), g711.EncodeAlawFrame(8000), g711.EncodeAlawFrame(-8000)}, 54)[:160]; !bytes.Equal(first[12:], want) || first[1] != 0x80|media.TypePCMA {
 		t.Errorf("the first packet is %x", first)
 	}
 	p.Cue(nil)
-	later := p.Next(nil, 500, PCMU)
+	later := p.Next(nil, 500, media.TypePCMU)
 	if later.SSRC() != first.SSRC() || later.Sequence() != first.Sequence()+1 || later.Timestamp() != first.Timestamp()+490*160 {
 		t.Errorf("after %x came %x", first[:12], later[:12])
 	}

@@ -79,6 +79,15 @@ func (p RTP) Split() (header, payload []byte, ok bool) {
 	return p[:size], p[size:], true
 }
 
+// Payload returns the payload without its padding, or nil if the packet is cut short.
+func (p RTP) Payload() []byte {
+	_, payload, _ := p.Split()
+	if padded := p[0]&0x20 != 0; padded && len(payload) > 0 {
+		return payload[:max(0, len(payload)-int(payload[len(payload)-1]))]
+	}
+	return payload
+}
+
 // SetSequence sets the field.
 func (p RTP) SetSequence(n uint16) { binary.BigEndian.PutUint16(p[2:], n) }
 

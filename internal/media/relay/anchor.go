@@ -39,8 +39,9 @@ type anchor struct {
 	urgent      bool // The news is its SRTP sender's, for which the end's audio may wait.
 	reopened    bool // It was another holder's, and has yet to take a packet from its end.
 	orders      orders
-	opened      uint64  // The count of Relay.changes from which it relays.
-	srtp        *keying // Nil for plain RTP.
+	opened      uint64     // The count of Relay.changes from which it relays.
+	srtp        *keying    // Nil for plain RTP.
+	answering   *answering // Nil in an ordinary call.
 	quality     packet.Quality
 	order       order
 	ringing     ringing

@@ -130,6 +130,7 @@ func (r *Relay) Install(spec media.Spec) error {
 		openAnchors.Inc()
 		r.busy.set(a.at, true)
 	}
+	r.answer(a, opens)
 	r.cue(a, music)
 	if !opens {
 		r.announce(a)
@@ -178,6 +179,7 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 	r.busy.set(a.at, next != resting)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.stopAnswering()
 	a.state, a.expires = next, r.now()+keep
 	if source, _ := a.latch.Source(); source.IsValid() {
 		r.speakers.Set(a.at, new(a.latch.Speakers()))

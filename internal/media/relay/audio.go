@@ -59,7 +59,9 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 	if from != source || p.SSRC() != ssrc || settled != a.latch.Settled() || a.srtp != nil && a.srtp.in.Position() != a.learnt.Received {
 		a.learn(w.now)
 	}
-	a.quality.Add(p, w.now, a.orders.clockRate)
+	if a.quality.Add(p, w.now, a.orders.clockRate); a.answering != nil {
+		a.overhear(p, w.now)
+	}
 	return p
 }
 
@@ -90,7 +92,7 @@ func (a *anchor) outdates(e *link.Entry) bool {
 // deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.
 func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 	switch kind := packet.Classify(e.Data); {
-	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.ringing.insists(w.now)):
+	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.prompting() || a.ringing.insists(w.now)):
 		return false
 	case kind == packet.IsRTP && !a.order.admits(e.Data, w.now):
 		stale.Inc()

@@ -139,13 +139,13 @@ func TestMusicReplacesThePeerWithoutSteppingBack(t *testing.T) {
 	last := map[uint32]uint16{}
 	for _, name := range []string{"", "silence", "missing"} {
 		a.reaches(b)
-		b.spec.Music = media.Music{On: true, Name: name, PayloadType: music.PCMA}
+		b.spec.Music = media.Music{On: true, Name: name, PayloadType: media.TypePCMA}
 		b.install()
 		for range 5 {
 			a.speak()
 			data, _ := b.receive(patience)
 			p := packet.RTP(data)
-			if len(p) != 172 || p.PayloadType() != music.PCMA || (bytes.Count(p[12:], []byte{0xd5}) == 160) != (name == "silence") {
+			if len(p) != 172 || p.PayloadType() != media.TypePCMA || (bytes.Count(p[12:], []byte{0xd5}) == 160) != (name == "silence") {
 				t.Fatalf("music %q is %x", name, p)
 			}
 			if before, known := last[p.SSRC()]; known && int16(p.Sequence()-before) <= 0 {

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/media"
 	"stayline/internal/media/music"
+	"stayline/internal/media/playback"
 )
 
 // cue starts or stops an installed anchor's music or tone, given what it had before. It runs under Relay.mu.
@@ -23,13 +24,18 @@ func (r *Relay) cue(a *anchor, before media.Music) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.ringing.order(m.Tone != media.NoTone, m.PayloadType, now)
-	if starts {
+	if plays || a.isAnswered() {
 		if r.playing[a] = struct{}{}; a.player == nil {
 			a.player = music.NewPlayer()
 		}
-		a.player.Cue(samples)
-	} else if !plays && !a.ringing.insists(now) {
+	} else if !a.ringing.insists(now) {
 		delete(r.playing, a)
+	}
+	if starts {
+		a.player.Cue(samples)
+	}
+	if a.answering != nil {
+		r.cueOpus(a, starts)
 	}
 }
 
@@ -47,6 +53,7 @@ func (r *Relay) samplesOf(m media.Music) []int16 {
 // playMusic sends each listener a packet every frame. After a stall it skips what it missed.
 func (r *Relay) playMusic(ctx context.Context) {
 	music.BuiltIn() // Made now, so that no hold waits for it.
+	playback.Silence(media.Opus)
 	ticker := time.NewTicker(music.FrameTime)
 	defer ticker.Stop()
 	w, start := r.musician, r.now()
@@ -82,29 +89,56 @@ func (w *worker) playTo(a *anchor, frame int64) {
 	}
 }
 
-// play makes w.out the end's next packet of music, if it is to have one.
+// play makes w.out the end's next packet of a prompt, a tone, music or silence, if it is to have one.
 func (a *anchor) play(frame int64, w *worker) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.relays(w) || a.spec.Mute || a.player == nil {
-		return false
-	}
-	payloadType := a.spec.Music.PayloadType
-	if a.ringing.sounds(a.order.at, w.now) {
-		payloadType = a.ringing.payloadType
-	} else if !a.spec.Music.On || a.spec.Music.Tone != media.NoTone {
+	if !a.relays(w) || a.player == nil {
 		return false
 	}
 	if p := w.routes.place(a.at.Addr()); p == nil || !p.held && (!p.confirmed || !p.yields(w.now)) {
 		return false // Music is not handed back, so the next holder's would play over it.
 	}
-	p, news := []byte(a.player.Next(w.plain[:], frame, payloadType)), a.news()
-	if p == nil {
-		p = a.player.KeepAlive(w.plain[:], frame)
+	news := a.news()
+	prompt, prompting := a.nextOfPrompt() // It takes its time though the end is muted.
+	ready := false
+	if !a.spec.Mute {
+		p := a.compose(prompt, prompting, frame, w)
+		ready = p != nil && a.prepare(p, fromMusic, w)
 	}
-	ready := p != nil && a.prepare(p, fromMusic, w)
 	if a.news() != news {
 		w.relay.announce(a)
 	}
 	return ready
+}
+
+func (a *anchor) compose(prompt []byte, prompting bool, frame int64, w *worker) (p []byte) {
+	buffer, m := w.plain[:], &a.spec.Music
+	switch {
+	case prompting:
+		p = a.carry(buffer, frame, prompt)
+	case a.ringing.sounds(a.order.at, w.now):
+		p = a.player.Next(buffer, frame, a.ringing.payloadType)
+	case a.answering != nil && a.answering.music != nil:
+		payload, _ := a.answering.music.Next()
+		p = a.carry(buffer, frame, payload)
+	case m.On && m.Tone == media.NoTone:
+		p = a.player.Next(buffer, frame, m.PayloadType)
+	case a.answering != nil && !a.spec.Peer.IsValid():
+		p = a.carry(buffer, frame, nil)
+	default:
+		return nil
+	}
+	if p == nil {
+		return a.player.KeepAlive(buffer, frame)
+	}
+	return p
+}
+
+// carry sends silence in place of no payload.
+func (a *anchor) carry(buffer []byte, frame int64, payload []byte) []byte {
+	if payload == nil {
+		payload = playback.Silence(a.spec.Codecs.Play)
+	}
+	return a.player.Carry(buffer, frame, &a.spec.Codecs, payload)
 }

@@ -23,8 +23,10 @@ import (
 	"stayline/internal/media/engine"
 	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
+	"stayline/internal/media/playback"
 	"stayline/internal/media/secure"
 	"stayline/internal/media/stream"
+	"stayline/internal/media/tape"
 )
 
 // Config is what one incarnation's relay needs.
@@ -41,6 +43,10 @@ type Config struct {
 	Music func(name string) []int16
 	// Heirs says who would get this server's addresses if it were lost. It may be nil.
 	Heirs func(*cluster.View) []cluster.Heir
+	// Replacement returns the name, for Music, of what a tenant has in place of a spoken prompt, or "". It may be nil.
+	Replacement func(tenant, prompt string) string
+	// Files keeps recordings. It may be nil.
+	Files media.Files
 	// OnReport is called from one goroutine, and must not block.
 	OnReport func(media.Report)
 	// Pulse, if set, is called by the first audio thread at each of its turns, and so at least every idleWait.
@@ -59,6 +65,8 @@ type Relay struct {
 	engineName string
 	link       *link.Link
 	crew       *crew
+	library    *playback.Library
+	recorder   *tape.Recorder
 	musician   *worker
 	names      *stream.Names
 	prober     prober
@@ -130,12 +138,16 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 	}
 	r.crew, r.musician = newCrew(r), newWorker(r)
 	ctx, r.stop = context.WithCancel(ctx)
+	r.library = playback.NewLibrary(ctx, playback.Sources{Provisioned: c.Music, Replacement: c.Replacement, Files: c.Files}, c.Log)
+	r.recorder = tape.NewRecorder(ctx, c.Files, c.Log)
 	go r.run(ctx)
 	return r, nil
 }
 
 func (r *Relay) run(ctx context.Context) {
 	defer close(r.stopped)
+	defer r.recorder.Wait()
+	defer r.library.Wait()
 	var group sync.WaitGroup
 	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic, r.watchCores} {
 		group.Go(func() { task(ctx) })

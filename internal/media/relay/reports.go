@@ -57,11 +57,15 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 		report.Sent = a.srtp.out.Sent()
 	}
 	a.learn(now) // A rest, or the end of a doubt, comes with no packet.
-	if stopped := a.flowing && now-a.heard >= media.StoppedAfter; !a.hasNews && !stopped && now < a.reportAt {
+	repeats := a.answering != nil && a.answering.fill(&report) && now >= a.answering.repeatAt
+	if stopped := a.flowing && now-a.heard >= media.StoppedAfter; !a.hasNews && !stopped && !repeats && now < a.reportAt {
 		return report, false
 	}
+	if a.answering != nil {
+		a.answering.repeatAt = now + media.RepeatEvery - sweepEvery/2
+	}
 	a.hasNews, a.urgent, a.reportAt = false, false, now+media.ReportEvery-sweepEvery/2
-	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, Sent: report.Sent, At: date, Heard: a.heard > 0}
+	report.Anchor, report.Call, report.Owner, report.Learnt, report.At, report.Heard = a.at, a.spec.Call, a.spec.Owner, a.learnt, date, a.heard > 0
 	if report.Heard {
 		report.Quiet, report.Began = max(0, now-a.heard), max(0, now-a.began)
 	}

@@ -25,7 +25,7 @@ func TestToneSoundsOnlyWhileTheCalleeSendsNothing(t *testing.T) {
 		var r ringing
 		var heard, tone time.Duration
 		for at := time.Duration(0); at < 10*time.Second; at += music.FrameTime {
-			if r.order(at < test.ordered, music.PCMU, start+at); test.sendsFrom <= at && at < test.sendsTo {
+			if r.order(at < test.ordered, media.TypePCMU, start+at); test.sendsFrom <= at && at < test.sendsTo {
 				heard = start + at
 			}
 			if r.sounds(heard, start+at) {

@@ -38,6 +38,7 @@ func (e *edit) file(file File, prune bool) {
 		}
 		e.tenant(at, settings)
 		tenant.WithSounds(func(field, name string) string { e.sound(at, field, name, file.Audio); return name })
+		e.checkPrompts(at, tenant.Prompts)
 		e.tenantParts(at, tenant)
 		if exists && old.Domain != settings.Domain {
 			e.keepRealms(old)

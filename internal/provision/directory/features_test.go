@@ -51,6 +51,7 @@ func TestBadMenusMailboxesAndSlotsAreRefusedWithPlaceAndCause(t *testing.T) {
 		`menus.0.keys.12: keys "12" must be one of`:                  menu(Menu{Greeting: "hello", Keys: map[string]Destination{"12": "100"}}),
 		"menus.0.keys.1: there is no phone 999":                      menu(Menu{Greeting: "hello", Keys: map[string]Destination{"1": "999"}}),
 		"menus.0.no_input: there is no mailbox 101":                  menu(Menu{Greeting: "hello", NoInput: "voicemail:101"}),
+		`prompts.godbye: no prompt is called "godbye"`:               inAcme(Tenant{Prompts: map[string]string{"godbye": "hello"}}),
 		"menus.0.retries: retries must be between":                   menu(Menu{Greeting: "hello", Retries: new(-1)}),
 		"phones.0.extension: extension 500 is taken by menu":         phone(Phone{Extension: "500"}),
 		"slot 702 is also the extension of phone 702":                phone(Phone{Extension: "702"}),

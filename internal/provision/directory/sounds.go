@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"stayline/internal/media/spoken"
 	"stayline/internal/provision/wav"
 )
 
@@ -103,6 +105,14 @@ func (e *edit) sound(at place, field, name string, given map[string]string) {
 	e.deleteAll(prefix(kindAudio, name))
 	for i, part := range slices.Collect(slices.Chunk(audio, audioPart)) {
 		e.writes[Ref{kindAudio, name, fmt.Sprintf("%04d", i)}.key()] = part
+	}
+}
+
+func (e *edit) checkPrompts(at place, prompts map[string]string) {
+	for _, name := range slices.Sorted(maps.Keys(prompts)) {
+		if _, known := spoken.Text(name); !known {
+			e.fail(at, "prompts."+name, "no prompt is called %.40q; the prompts are %s", name, strings.Join(spoken.Names(), ", "))
+		}
 	}
 }
 

@@ -1,0 +1,96 @@
+// Package tape records what an end sends. The audio path only copies each packet. Decoding and storing happen on
+// goroutines of their own, within a budget, so that a slow or full store costs a recording and nothing else.
+package tape
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"stayline/internal/media"
+)
+
+const (
+	// maxUnstored bounds the audio that waits for the store. It is StoreTime of 1,600 recordings.
+	maxUnstored = 128 << 20
+	// A chunk counts as leastWeight or more, for its goroutine.
+	leastWeight = 4 << 10
+	retryTime   = 200 * time.Millisecond
+	// lastChance is how long the chunks of a relay that is closing are still offered.
+	lastChance = 300 * time.Millisecond
+)
+
+var (
+	recordings = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stayline_media_recordings",
+		Help: "Ends that this server is recording.",
+	})
+	lostAudio = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_media_unstored_audio_seconds_total",
+		Help: "Recorded audio that the store of sound files did not take in time.",
+	})
+)
+
+// Recorder makes the recordings of one relay.
+type Recorder struct {
+	files media.Files
+	log   *slog.Logger
+	group sync.WaitGroup
+	// Recordings end with running, and storing ends lastChance later.
+	running, storing context.Context
+
+	unstored *semaphore.Weighted
+	decoders *semaphore.Weighted // Keeps decoding to a quarter of the cores.
+}
+
+// NewRecorder returns a Recorder whose recordings end with ctx. Without files all audio is lost.
+func NewRecorder(ctx context.Context, files media.Files, log *slog.Logger) *Recorder {
+	storing, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastChance, stop) })
+	return &Recorder{
+		files: files, log: log, running: ctx, storing: storing,
+		unstored: semaphore.NewWeighted(maxUnstored), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+	}
+}
+
+// Wait returns when every recording has ended, and its chunks are stored or given up.
+func (r *Recorder) Wait() { r.group.Wait() }
+
+// store offers a chunk until StoreTime has passed, and then calls done. It does not block.
+func (r *Recorder) store(chunk media.Chunk, done func(error)) {
+	weight := int64(max(len(chunk.Audio), leastWeight))
+	switch {
+	case r.files == nil:
+		done(errors.New("there is no store of sound files"))
+	case !r.unstored.TryAcquire(weight):
+		done(errors.New("too much audio waits for the store"))
+	default:
+		r.group.Go(func() {
+			defer r.unstored.Release(weight)
+			done(r.put(chunk))
+		})
+	}
+}
+
+func (r *Recorder) put(chunk media.Chunk) error {
+	ctx, cancel := context.WithTimeout(r.storing, media.StoreTime)
+	defer cancel()
+	for {
+		err := r.files.Put(ctx, chunk)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(retryTime):
+		}
+	}
+}

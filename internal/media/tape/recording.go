@@ -1,0 +1,176 @@
+package tape
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/panics"
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+const (
+	// turnTime is how often a recording takes its packets.
+	turnTime = 100 * time.Millisecond
+	// maxWaiting bounds the packets that wait for that, most of which have packetTime of audio.
+	maxWaiting, packetTime = 500, 20 * time.Millisecond
+	// maxMisorder is how many packets a late one may pass while it waits.
+	maxMisorder = 8
+)
+
+// Recording is one holder's part of a file. None of its methods blocks.
+type Recording struct {
+	recorder *Recorder
+	zero     time.Time // Of offset 0.
+	onNews   func()
+	changed  chan struct{}
+	reel     reel
+
+	mu      sync.Mutex
+	chunk   media.Chunk // What names its chunks.
+	until   media.Instant
+	waiting []heard
+	stopped bool
+	// unfinished counts the chunks that are with the store, and 1 for as long as more may follow.
+	unfinished int
+	taped      media.Taped
+}
+
+// Start records for the Spec's Tap. It calls onNews, from another goroutine, when Taped is Done or first has Lost some audio.
+func (r *Recorder) Start(spec *media.Spec, holder ident.Incarnation, onNews func()) *Recording {
+	now, tap := time.Now(), spec.Tap
+	rec := &Recording{
+		recorder: r, zero: now.Add(-media.InstantOf(now).Sub(tap.From)), onNews: onNews, changed: make(chan struct{}, 1), unfinished: 1,
+		chunk: media.Chunk{Tenant: tap.Tenant, File: tap.File, Call: spec.Call, Holder: holder}, taped: media.Taped{File: tap.File},
+	}
+	rec.Follow(spec)
+	r.group.Go(rec.run)
+	return rec
+}
+
+// Follow takes a new Spec whose Tap has the same File.
+func (r *Recording) Follow(spec *media.Spec) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.chunk.Epoch = spec.Epoch; r.until != spec.Tap.Until {
+		r.until = spec.Tap.Until
+		r.wake()
+	}
+}
+
+// Stop ends a Recording, which may be nil. What it has is still stored.
+func (r *Recording) Stop() {
+	if r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.stopped = true
+		r.wake()
+	}
+}
+
+func (r *Recording) wake() {
+	select {
+	case r.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Taped returns the state of the recording.
+func (r *Recording) Taped() media.Taped {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.taped
+}
+
+// Hear takes a packet of the end's speech.
+func (r *Recording) Hear(p packet.RTP, codec media.Codec) {
+	payload := p.Payload()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.stopped || len(payload) == 0:
+	case len(r.waiting) == maxWaiting:
+		r.lose(packetTime)
+	default:
+		at := len(r.waiting)
+		for at > 0 && r.waiting[at-1].ssrc == p.SSRC() && r.waiting[at-1].sequence-p.Sequence()-1 < maxMisorder {
+			at--
+		}
+		arrival := int64(time.Since(r.zero) / sampleTime)
+		r.waiting = slices.Insert(r.waiting, at, heard{codec, p.SSRC(), p.Timestamp(), p.Sequence(), arrival, bytes.Clone(payload)})
+	}
+}
+
+func (r *Recording) run() {
+	recordings.Inc()
+	defer recordings.Dec()
+	defer r.finish(0, nil)
+	ticker := time.NewTicker(turnTime)
+	defer ticker.Stop()
+	for more := true; more; more = r.turn() {
+		select {
+		case <-ticker.C:
+		case <-r.changed:
+		case <-r.recorder.running.Done():
+			r.Stop()
+		}
+	}
+}
+
+// turn moves packets to the reel, and chunks to the store. It reports whether the recording goes on.
+func (r *Recording) turn() bool {
+	r.mu.Lock()
+	r.stopped = r.stopped || r.until != 0 && media.InstantOf(time.Now()) >= r.until
+	packets, chunk, more := r.waiting, r.chunk, !r.stopped
+	r.waiting = nil
+	r.mu.Unlock()
+
+	if len(packets) > 0 && r.recorder.decoders.Acquire(r.recorder.storing, 1) == nil {
+		panics.Contain(panics.Message, r.recorder.log, func() {
+			for _, p := range packets {
+				r.reel.add(p)
+			}
+		})
+		r.recorder.decoders.Release(1)
+	}
+	r.mu.Lock()
+	r.taped.Spoke = time.Duration(r.reel.spoke) * sampleTime
+	r.mu.Unlock()
+	for {
+		if chunk.Offset, chunk.Audio = r.reel.cut(more && len(packets) > 0); len(chunk.Audio) == 0 {
+			return more
+		}
+		r.mu.Lock()
+		r.unfinished++
+		r.mu.Unlock()
+		length := time.Duration(len(chunk.Audio)) * sampleTime
+		r.recorder.store(chunk, func(err error) { r.finish(length, err) })
+	}
+}
+
+func (r *Recording) finish(length time.Duration, err error) {
+	r.mu.Lock()
+	before := r.taped
+	if r.unfinished--; err == nil {
+		r.taped.Stored += length
+	} else {
+		r.lose(length)
+	}
+	r.taped.Done = r.unfinished == 0
+	done, firstLoss := r.taped.Done, before.Lost == 0 && err != nil
+	r.mu.Unlock()
+	if firstLoss {
+		r.recorder.log.Warn("some of a recording could not be stored", "file", before.File, "error", err)
+	}
+	if done || firstLoss {
+		r.onNews()
+	}
+}
+
+func (r *Recording) lose(length time.Duration) {
+	r.taped.Lost += length
+	lostAudio.Add(length.Seconds())
+}

@@ -1,0 +1,124 @@
+package tape
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/pion/opus"
+	"github.com/zaf/g711"
+
+	"stayline/internal/media"
+	"stayline/internal/media/music"
+)
+
+// Lengths and offsets are in samples.
+const (
+	sampleTime = time.Second / media.SampleRate
+	// A timestamp that is further than slip from its packet's arrival has jumped.
+	slip = media.SampleRate
+	// lateness is how much audio is kept back from a chunk, for packets that come out of order.
+	lateness = int64(60 * time.Millisecond / sampleTime)
+	// A packet whose samples average more than quietLine is taken for speech. That is about -42 dBFS.
+	quietLine = 250
+	silence   = 0xff
+	// opusRatio is that of Opus's timestamps (RFC 7587 §4.1), and maxOpus the samples of its longest packet.
+	opusRatio, maxOpus = 48_000 / media.SampleRate, int(120 * time.Millisecond / sampleTime)
+)
+
+// heard is a packet.
+type heard struct {
+	codec           media.Codec
+	ssrc, timestamp uint32
+	sequence        uint16
+	arrival         int64
+	payload         []byte
+}
+
+// reel puts an end's packets on a recording's time line. Arrival places the first of a stream and timestamps the rest,
+// so that jitter, loss and suppressed silence shift nothing.
+type reel struct {
+	audio []byte // What is in no chunk yet.
+	from  int64  // Its offset. Nothing is written before it.
+	spoke int64
+
+	last   heard
+	lastAt int64 // The offset of the last packet.
+	opus   *opus.Decoder
+}
+
+func (r *reel) end() int64 { return r.from + int64(len(r.audio)) }
+
+func (r *reel) add(p heard) {
+	follows := p.codec == r.last.codec && p.ssrc == r.last.ssrc
+	if follows && p.sequence == r.last.sequence && p.timestamp == r.last.timestamp {
+		return
+	}
+	audio, ahead := r.decode(p), int64(int32(p.timestamp-r.last.timestamp))
+	if len(audio) == 0 {
+		return
+	}
+	if p.codec == media.Opus {
+		ahead /= opusRatio
+	}
+	at, began := r.lastAt+ahead, p.arrival-int64(len(audio))
+	if !follows || at > began+slip || at < began-slip {
+		at = max(began, min(r.end(), began+slip))
+	}
+	r.last, r.lastAt = p, at
+	r.write(audio, at)
+}
+
+// decode returns µ-law. It leaves out a packet that is not valid.
+func (r *reel) decode(p heard) []byte {
+	switch p.codec {
+	case media.PCMA:
+		return g711.Alaw2Ulaw(p.payload)
+	case media.Opus:
+		if r.opus == nil {
+			decoder, _ := opus.NewDecoderWithOutput(media.SampleRate, 1) // Both are valid.
+			r.opus = &decoder
+		}
+		var samples [maxOpus]int16
+		count, err := r.opus.DecodeToInt16(p.payload, samples[:])
+		if err != nil {
+			return nil
+		}
+		return music.Encode(nil, samples[:count], g711.EncodeUlawFrame)
+	default:
+		return p.payload
+	}
+}
+
+func (r *reel) write(audio []byte, at int64) {
+	if len(r.audio) == 0 {
+		r.from = max(r.from, at)
+	}
+	if early := r.from - at; early > 0 {
+		audio, at = audio[min(early, int64(len(audio))):], r.from
+	}
+	until := at + int64(len(audio))
+	r.audio = append(r.audio, bytes.Repeat([]byte{silence}, int(max(0, until-r.end())))...)
+	copy(r.audio[at-r.from:], audio)
+	loudness := 0
+	for _, code := range audio {
+		loudness += int(g711.DecodeUlawFrame(code | 0x80)) // Without its sign.
+	}
+	if loudness > quietLine*len(audio) {
+		r.spoke = max(r.spoke, until)
+	}
+}
+
+// cut takes the next chunk off the reel, if there is one. While packets are coming it waits for a long one.
+func (r *reel) cut(flowing bool) (offset int64, audio []byte) {
+	const most, least = int64(media.ChunkTime / sampleTime), int64((media.ChunkTime - turnTime) / sampleTime)
+	length := int64(len(r.audio))
+	if flowing {
+		if length -= lateness; length < least {
+			return 0, nil
+		}
+	}
+	length = min(length, most)
+	offset, audio = r.from, r.audio[:length:length]
+	r.from, r.audio = r.from+length, bytes.Clone(r.audio[length:])
+	return offset, audio
+}

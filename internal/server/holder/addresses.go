@@ -119,7 +119,7 @@ func (a *Addresses) Claim() {
 			a.release(address.IP, 0)
 			a.Root.Write(store.Txn{
 				If:   []store.Cond{{Key: address.Key(), Rev: address.Rev}},
-				Then: []store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP), marks.Retire(address.IP)},
+				Then: append([]store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP), marks.Retire(address.IP)}, marks.Depart(a.View, address)...),
 			})
 		case address.Epoch <= a.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
@@ -181,7 +181,11 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 	}
 	address.Holder, address.Planned = to, planned
 	address.Epoch = max(address.Epoch, a.given[address.IP]) + 1
-	a.Root.Write(store.Txn{If: conditions, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
+	ops := []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}
+	if planned {
+		ops = append(ops, marks.Depart(a.View, address)...)
+	}
+	a.Root.Write(store.Txn{If: conditions, Then: ops, Urgent: true})
 }
 
 // give stops using the address before the write is sent, since the write may commit at any later time.

@@ -40,7 +40,7 @@ func (t *Tenure) lookUp(ctx context.Context) {
 	defer t.recording.Unlock()
 	// Holders in between have sent nothing new, or the entry would be theirs.
 	taken := max(t.service.view().Rev, t.address.Rev, t.address.FenceRev)
-	if left, _ := t.submit(ctx, store.Txn{AtLeast: taken}); left.Epoch < t.address.Epoch {
+	if left, _ := t.check(ctx, store.Txn{AtLeast: taken}); left.Epoch < t.address.Epoch {
 		t.inherited = left
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -30,6 +31,17 @@ func storeKey(ip netip.Addr) string { return "marks/" + ip.String() }
 // Retire returns what goes with the deletion of a service address, so that no later heir finds its marks.
 func Retire(ip netip.Addr) store.Op { return store.Op{Key: storeKey(ip), Delete: true} }
 
+func departureKey(ip netip.Addr) string { return "marks/" + ip.String() + "/departure" }
+
+// Depart returns what goes with each write by which a live server gives an address up, or retires it. No write of the
+// roster that it has submitted applies afterwards. A fence does the same for every other way in which an address leaves.
+func Depart(view *cluster.View, address cluster.Address) []store.Op {
+	if view.Level < level.Two {
+		return nil
+	}
+	return []store.Op{{Key: departureKey(address.IP), Value: codec.Encode(address.Epoch)}}
+}
+
 // with returns the roster of the same tenure that has these keepers.
 func (r roster) with(keepers []keeper) roster {
 	r.Keepers, r.Backup, r.Serial = keepers, 0, 0
@@ -44,19 +56,23 @@ func (r roster) with(keepers []keeper) roster {
 // at names a keeper's replica. The holder's own has no Backup.
 func (r roster) at(k keeper) replicaID { return r.with([]keeper{k}).replicaID }
 
-// submit has a transaction read the address and its roster too. It notes the revision on which writes of the roster
-// depend, and is called with recording held.
-func (t *Tenure) submit(ctx context.Context, txn store.Txn) (named roster, applied bool) {
-	held := t.address
-	txn.Reads = []store.Query{{Key: held.Key()}, {Key: storeKey(held.IP)}}
+// check has a transaction read the roster too, and finds the condition under which the tenure may replace that. It is
+// called with recording held.
+func (t *Tenure) check(ctx context.Context, txn store.Txn) (named roster, applied bool) {
+	held, departs := t.address, t.service.view().Level >= level.Two
+	txn.Reads = []store.Query{{Key: held.Key()}, {Key: storeKey(held.IP)}, {Key: departureKey(held.IP)}}
 	result := submit(ctx, t.service.cfg.Store, txn)
-	if t.heldAt = 0; result.Err != nil {
+	if t.stillHeld = (store.Cond{}); result.Err != nil {
 		return named, false
 	}
 	// An heir that a fence names holds the address before the store shows that, or even the last holder.
-	stored, rev := decode[cluster.Address](result.Pages[0])
-	if held.From != 0 && stored.Epoch < held.Epoch || stored.Holder == held.Holder && stored.Epoch == held.Epoch {
-		t.heldAt = rev
+	switch stored, rev := decode[cluster.Address](result.Pages[0]); {
+	case rev == 0 || (held.From == 0 || stored.Epoch >= held.Epoch) && (stored.Holder != held.Holder || stored.Epoch != held.Epoch):
+	case departs: // The address's own revision would fail a write that follows the heir's first of the address.
+		_, departed := decode[ident.Epoch](result.Pages[2])
+		t.stillHeld = store.Cond{Key: departureKey(held.IP), Rev: departed}
+	default:
+		t.stillHeld = store.Cond{Key: held.Key(), Rev: rev}
 	}
 	named, _ = decode[roster](result.Pages[1])
 	return named, result.OK
@@ -67,7 +83,7 @@ func (t *Tenure) submit(ctx context.Context, txn store.Txn) (named roster, appli
 func (t *Tenure) doubtStore() {
 	t.recording.Lock()
 	defer t.recording.Unlock()
-	t.heldAt = 0
+	t.stillHeld = store.Cond{}
 }
 
 // record replaces the store's entry, and reports false if the address is no longer this server's. An earlier holder's
@@ -83,19 +99,22 @@ func (t *Tenure) record(ctx context.Context, next roster) bool {
 	} else if t.superseded {
 		return true
 	}
-	if t.heldAt == 0 {
-		t.submit(ctx, store.Txn{})
+	if t.stillHeld.Key == "" {
+		t.check(ctx, store.Txn{})
 	}
-	for t.heldAt != 0 {
-		if seen := t.service.view().Addresses[held.IP]; seen.Holder == held.Holder && seen.Epoch == held.Epoch && seen.From == 0 {
-			t.heldAt = max(t.heldAt, seen.Rev)
+	for t.stillHeld.Key != "" {
+		seen := t.service.view().Addresses[held.IP]
+		if t.stillHeld.Key == held.Key() && seen.Holder == held.Holder && seen.Epoch == held.Epoch && seen.From == 0 {
+			t.stillHeld.Rev = max(t.stillHeld.Rev, seen.Rev)
 		}
 		for !cfg.Leased() && clock.Pause(ctx, leasePoll) {
 			continue
 		}
-		if _, applied := t.submit(ctx, store.Txn{
-			If: []store.Cond{{Key: held.Key(), Rev: t.heldAt}}, Then: []store.Op{{Key: storeKey(held.IP), Value: codec.Encode(next)}},
-		}); applied {
+		write := store.Txn{If: []store.Cond{t.stillHeld}, Then: []store.Op{{Key: storeKey(held.IP), Value: codec.Encode(next)}}}
+		if t.stillHeld.Key != held.Key() { // A read of the address would make it wait for a write of that.
+			return submit(ctx, cfg.Store, write).OK
+		}
+		if _, applied := t.check(ctx, write); applied {
 			return true
 		}
 	}

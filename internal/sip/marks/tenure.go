@@ -26,8 +26,8 @@ type Tenure struct {
 	// recording is held for each write of the store's entry. superseded says that one of the tenure's own has begun.
 	recording  sync.Mutex
 	superseded bool
-	// heldAt is the last revision that the address is known to have had in this tenure; 0 if it must be read.
-	heldAt store.Revision
+	// stillHeld fails once this server has given the address away. It is zero if it must be read.
+	stillHeld store.Cond
 
 	mu    sync.Mutex
 	marks table

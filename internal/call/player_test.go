@@ -54,7 +54,7 @@ func (w *world) tellOfPlayer(a *anchor, spec media.Spec, r *media.Report) (news 
 			r.Taped.Spoke = max(0, media.InstantOf(a.heardAt).Sub(tap.From))
 		}
 		if w.books.taped[tap.File] = now.Sub(tap.From); w.books.full {
-			r.Taped.Lost = time.Second
+			r.Taped.Lost = 2 * time.Second
 		}
 	}
 	return r.Played != 0 || r.Keyed != nil || r.Taped != nil && (r.Taped.Done || r.Taped.Lost > 0)

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/call/voicemail"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/txn"
 )
 
 // program has one of its fields. A new feature is a script.Program with a field here, and a kind of routing.Target that leads to it.
@@ -63,6 +64,8 @@ type scripted struct {
 	Location   location `cbor:"7,keyasint,omitzero"`
 	// Shown is the caller as that hunt would have shown it to a phone of the tenant.
 	Shown routing.Identity `cbor:"8,keyasint,omitzero"`
+
+	admittedAt time.Time // Set for the step after the first save.
 	// Shown is the caller as that hunt would have shown it to a phone of the tenant.
 }
 
@@ -96,7 +99,7 @@ func (p *scripted) deadline() time.Time {
 	if p == nil {
 		return time.Time{}
 	}
-	return p.Deadline()
+	return txn.Earliest(p.Deadline(), p.admittedAt)
 }
 
 // far returns the script as its leg sees it.
@@ -119,7 +122,7 @@ func (p *scripted) world(s *step, l *leg.Leg) script.World {
 		Now: s.Now, Directory: s.Directory, Call: s.Record.ID, Tenant: p.Target.Tenant, Caller: l.Party,
 		Shown: p.Shown,
 		Line: script.Line{
-			Admitted:  l.Audio.Anchor.IsValid() && !s.awaitsCount(l),
+			Admitted:  s.Admitted && l.Audio.Anchor.IsValid() && !s.awaitsCount(l),
 			Listening: l.State == leg.Up && !l.Unconfirmed() && l.Session.Remote.Known(),
 			Deaf:      l.Deaf(), Holding: l.Session.Holding,
 		},
@@ -137,8 +140,10 @@ func (s *step) settleScript() {
 	}
 	l := s.leg(p.For)
 	effects := p.Advance(p.world(s, l), p.Program.running())
-	if l.Audio.Anchor.IsValid() || s.Admitted { // The first save is for the limits, and so waits until there is a call to count.
+	if p.admittedAt = (time.Time{}); s.Admitted {
 		s.Save = s.Save || effects.Save || s.awaitsCount(l) && !s.limits.counting
+	} else if l.Audio.Anchor.IsValid() { // The first save may come too late for the caller, so it promises nothing.
+		s.Save, p.admittedAt = true, s.Now
 	}
 	if effects.Report && s.View.Reachable(l.Audio.Anchor.Addr()) {
 		s.Reports = append(s.Reports, l.Audio.Anchor)

@@ -300,6 +300,9 @@ func (j *judge) leaving(e *end, record records.Record) span {
 	for _, at := range j.joinedAway(record) {
 		left = min(left, at)
 	}
+	if e.fedUntil != 0 { // Our BYE may be long on its way.
+		left = min(left, e.fedUntil)
+	}
 	if j.mutedUnasked(e) {
 		left = min(left, e.mutedAt)
 	}
@@ -391,7 +394,7 @@ func (j *judge) showedSince(e *end, from, to time.Duration) bool {
 // bridged reports whether any server was ever ordered to pass another end's audio to the end, once it had answered.
 func (j *judge) bridged(e *end) bool {
 	for _, in := range j.world.incarnations {
-		if in.relay.bridgedAt[e.Stream.Local()] >= sinceStart(e.Answered) {
+		if in.relay.bridgedAt[e.Stream.Local()] >= sinceStart(e.Answered) && !e.onlyEarly {
 			return true
 		}
 	}

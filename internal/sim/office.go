@@ -36,6 +36,7 @@ var officeProvisioned = sync.OnceValue(func() directory.Directory {
 		file.Trunks = append(file.Trunks, directory.Trunk{Name: pbx, Host: hostOf(t, pbxIndex).String(), Serves: []string{tenant.Name}})
 	}
 	file.Emergency = []directory.Emergency{{Number: emergency, Trunks: []string{"t0"}}}
+	provisionAnswered(&file)
 	return build(file)
 })
 

@@ -59,6 +59,8 @@ type end struct {
 	notified    int
 	notifiedAt  time.Duration
 	dismissedAt time.Duration // When the operator hung its call up.
+	fedUntil    time.Duration // When the cluster, which had answered it and was about to hang up, first sent it no audio.
+	onlyEarly   bool          // It gave a saved caller early media, and its answer never had our ACK.
 	confirmedAt time.Duration
 	severed     bool
 	byeIn       string // The dialog of its last BYE.
@@ -190,7 +192,7 @@ func (s *street) prepare(yield func(struct{}) bool) {
 	w.note("the calls begin")
 	w.faults.begin(w)
 	for i, st := range s.stages {
-		for _, kind := range []map[string]func(*stage){stories, officeStories, silentStories} {
+		for _, kind := range []map[string]func(*stage){stories, officeStories, silentStories, answeredStories} {
 			if story := kind[w.plan.Calls[i]]; story != nil {
 				s.play(st.script(story))
 			}

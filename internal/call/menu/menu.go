@@ -48,7 +48,7 @@ func (m *Menu) greet(menu directory.Menu, news media.Sounds) (verbs []script.Ver
 	if m.Tries < menu.Tries() {
 		m.Tries++
 		if !menu.IsAnnouncement() {
-			return []script.Verb{script.Gather(news+media.Provisioned(menu.Greeting), menu.Timeout())}
+			return []script.Verb{script.Gather(media.Provisioned(menu.Greeting), menu.Timeout()).After(news)}
 		}
 		return []script.Verb{script.Play(media.Provisioned(menu.Greeting))}
 	}

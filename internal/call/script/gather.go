@@ -40,7 +40,8 @@ func (s *Script) gather(w World, p Program, v *Verb) {
 		return
 	}
 	if s.Phase == fresh {
-		if s.play(w, v.Sounds, playing); v.Urgent {
+		s.play(w, v.News+v.Sounds, playing)
+		if v.News = ""; v.Urgent {
 			s.Until = w.Now.Add(urgentTime)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// quietTime is the silence that ends a recording, as when a caller has left the phone off the hook.
 	quietTime = 15 * time.Second
+	// mayLack is what a fault may cost a recording beyond its own length: the chunk that was being stored.
+	mayLack = time.Second
 	// closeTime is how long the anchor may take to store its last chunk.
 	closeTime = media.StoreTime + 2*time.Second
 )
@@ -34,7 +36,7 @@ func (r *recording) report(taped *media.Taped, now time.Time) {
 	if r.reported = now; taped.Spoke != r.spoke {
 		r.heard, r.spoke = now, taped.Spoke
 	}
-	r.Lost, r.done = r.Lost || taped.Lost > 0, taped.Done
+	r.Lost, r.done = r.Lost || taped.Lost > mayLack, taped.Done
 }
 
 func (s *Script) record(w World, v *Verb) {

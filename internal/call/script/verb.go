@@ -39,6 +39,7 @@ type Verb struct {
 	Txn      *notes.Txn            `cbor:"7,keyasint,omitempty"`
 	Question Question              `cbor:"8,keyasint,omitzero"`
 	Cause    routing.Failure       `cbor:"9,keyasint,omitzero"`
+	News     media.Sounds          `cbor:"12,keyasint,omitempty"`
 	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm.
 	Lenient bool `cbor:"10,keyasint,omitempty"`
 	// Urgent is for what stands between a caller and an emergency service. An Answer that finds no codec for prompts
@@ -59,6 +60,12 @@ func Gather(prompt media.Sounds, wait time.Duration) Verb {
 	return Verb{Kind: Gathers, Sounds: prompt, For: wait}
 }
 
+// After has a Gather say something first, such as what became of the last entry. That is left out if it has to ask again.
+func (v Verb) After(news media.Sounds) Verb {
+	v.News = news
+	return v
+}
+
 // Dial puts the caller through to a destination of the script's tenant. If that is answered the script is over, or gives way
 // to the destination's own, which gets the keys that were typed ahead.
 func Dial(to directory.Destination, ahead string) Verb {
@@ -71,7 +78,7 @@ func Wait(d time.Duration) Verb { return Verb{Kind: Waits, For: d} }
 // Commit takes holds and changes notes, once, in the same write as the call's save.
 func Commit(txn notes.Txn) Verb { return Verb{Kind: Commits, Txn: &txn} }
 
-// Record takes what the caller says until #, a long silence or the given time. It fails if the store lost any of it.
+// Record takes what the caller says until #, a long silence or the given time. It fails if the store lost more than a second of it.
 func Record(file sounds.ID, longest time.Duration) Verb {
 	return Verb{Kind: Records, File: file, For: longest}
 }

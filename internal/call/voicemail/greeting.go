@@ -57,7 +57,7 @@ func (g *rewording) next(w script.World, s *Session, last script.Outcome) []scri
 	if g.Tries++; g.Tries == maxTries || last.Keys == "*" {
 		return g.giveUp(w, s, "")
 	}
-	return []script.Verb{script.Gather(invalid(last.Keys)+spoken.GreetingMenu, keyWait)}
+	return []script.Verb{script.Gather(spoken.GreetingMenu, keyWait).After(invalid(last.Keys))}
 }
 
 func (g *rewording) giveUp(w script.World, s *Session, news media.Sounds) (verbs []script.Verb) {

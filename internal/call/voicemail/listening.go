@@ -81,16 +81,16 @@ func (l *listening) fetched(w script.World, s *Session, found []mailbox.Message)
 }
 
 func (l *listening) play(intro media.Sounds) []script.Verb {
-	prompt := l.News + intro + media.File(l.Message.File.Name())
+	hear := script.Gather(intro+media.File(l.Message.File.Name()), 0).After(l.News)
 	l.Stage, l.News, l.Tries = hearing, "", 0
-	return []script.Verb{script.Gather(prompt, 0)}
+	return []script.Verb{hear}
 }
 
 func (l *listening) offer(news media.Sounds) []script.Verb {
 	if l.Stage, l.Tries = choosing, l.Tries+1; l.Tries > maxTries {
 		return leave("")
 	}
-	return []script.Verb{script.Gather(news+spoken.Pause+spoken.MessageMenu, keyWait)}
+	return []script.Verb{script.Gather(spoken.Pause+spoken.MessageMenu, keyWait).After(news)}
 }
 
 func (l *listening) pressed(w script.World, s *Session, keys string) []script.Verb {

@@ -24,11 +24,11 @@ type login struct {
 func (l *login) ask(w script.World, s *Session, news media.Sounds) []script.Verb {
 	switch {
 	case s.Extension == "":
-		return []script.Verb{script.Gather(news+spoken.EnterMailbox, keyWait)}
+		return []script.Verb{script.Gather(spoken.EnterMailbox, keyWait).After(news)}
 	case needsNoPIN(w, s.Extension):
 		return s.home(w, "")
 	}
-	return []script.Verb{script.Gather(news+spoken.EnterPIN, keyWait)}
+	return []script.Verb{script.Gather(spoken.EnterPIN, keyWait).After(news)}
 }
 
 // needsNoPIN reports whether a mailbox has none, and is the calling phone's own or that of one of its groups.

@@ -48,7 +48,7 @@ func (s *Session) Next(w script.World, last script.Outcome) []script.Verb {
 	case last.Of == script.Asks:
 		news := s.News + count(s.box(w).Read(last.Page))
 		s.News = ""
-		return []script.Verb{script.Gather(news+spoken.MailboxMenu, keyWait)}
+		return []script.Verb{script.Gather(spoken.MailboxMenu, keyWait).After(news)}
 	}
 	switch last.Keys {
 	case "1":
@@ -64,7 +64,7 @@ func (s *Session) Next(w script.World, last script.Outcome) []script.Verb {
 	if s.Tries++; s.Tries == maxTries {
 		return leave("")
 	}
-	return []script.Verb{script.Gather(invalid(last.Keys)+spoken.MailboxMenu, keyWait)}
+	return []script.Verb{script.Gather(spoken.MailboxMenu, keyWait).After(invalid(last.Keys))}
 }
 
 // Complete implements script.Program.

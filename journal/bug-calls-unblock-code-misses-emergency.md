@@ -10,4 +10,4 @@
 
 **Test.** `TestPickupIsNoEmergencyCallUnlessItBeginsLikeACallerIDCode`, and `test/repro/calls-unblock-code-misses-emergency`.
 
-**Cost.** The other bug stays open for `*82`.
+**Cost.** `*82911` has both meanings, so its caller [is asked](bug-calls-pickup-dials-emergency.md), and reaches the service after about 5 s.

@@ -157,7 +157,7 @@ func (v *visitor) reachBob(keys replies) {
 
 // isPutThrough has a party that rings take the call to its end. It reports false if a fault has it rung anew.
 func (v *visitor) isPutThrough(to *party) bool {
-	callee := v.ring(to, v.end.Over)
+	callee := v.ring(to, v.Over)
 	if callee.Ringing() {
 		callee.Answer()
 		v.await(patience, func() bool { return callee.Over() || callee.confirmedAt != 0 && v.world.judge.bridged(callee) })
@@ -175,8 +175,8 @@ func (v *visitor) isPutThrough(to *party) bool {
 }
 
 func (v *visitor) isDismissed() {
-	v.await(patience, func() bool { return v.end.Over() || len(v.said()) > 0 && !v.fed() })
-	if v.fedUntil = v.world.now; !v.await(patience, v.end.Over) {
+	v.await(patience, func() bool { return v.Over() || len(v.said()) > 0 && !v.fed() })
+	if v.fedUntil = v.world.now; !v.await(patience, v.Over) {
 		v.broken("%v is not cleared after %q", v.end, v.said())
 	}
 	if v.excuse(v.end); len(v.said()) == 0 && !v.struckSince(v.dialledAt) {

@@ -9,6 +9,6 @@ None of these is traced. Most were seen on a crowded machine.
 | A server that tries a dead uplink again silences its calls for about 3.7 s each time. | |
 | Sites with ARP behind routers stay silent across a cut. | |
 | After the leader's site is lost, fences commit up to 700 ms after the election. `store/etcd/hedge.go` is suspected. | |
-| With slow hooks `silent_ms` is up to 2.1 s too long. A brief lapse of the lease restarts a hook that is running. | |
+| With slow hooks `silent_ms` is up to 2.1 s too long. | |
 | With moves of 20 s, a call that was answered during one was billed 20 s short without a doubt. | Once, before such answers got a doubt; not run again |
 | In a roll from fcf2955, the webhook's records differed from the listed ones in `doubt_ms`. | 13 records |

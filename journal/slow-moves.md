@@ -26,6 +26,9 @@ A hook that does nothing cannot be told from a cloud that needs 20 s. So by defa
 Waiting as long as a move takes would bound the regret best, but doubles the silence of each real loss. 0.3 of it bridges 0.5 s with moves of 2 s, and keeps a loss within 700 ms of the move.
 It gives up the scenario's goal of 2,200 ms at the 99th percentile, which only a takeover without any wait meets.
 
+A stall also killed a hook that was running, and its second request may restart a move. The leash now stops the hook's processes, and lets them go on when the lease is back. A stopped process sends no more than a killed one, and a lease that comes back means that nothing was taken over.
+Letting the hook run on through the lapse would be simpler, but a server that is cut off could then pull an address from its heir.
+
 ## A drain
 
 | Option | Why not, or why |

@@ -67,7 +67,7 @@ type Config struct {
 	Gate    Gate
 	Link    *Link   // Of the Interface, if there is one.
 	Routers Routers // For the bgp mode.
-	// Leash, if set, changes a run of the hook so that it ends with the lease even if this process cannot see to that.
+	// Leash, if set, changes a run of the hook so that it acts only under the lease, even if this process is stopped.
 	Leash func(*exec.Cmd)
 	// OnRestored, if set, is called, from any goroutine, when a held address was missing from the interface and has been put back.
 	OnRestored func(ip netip.Addr)

@@ -303,18 +303,20 @@ func TestHookIsRetriedAfterFailureAndTimeout(t *testing.T) {
 	}
 }
 
-func TestHookRunsOnlyUnderTheLease(t *testing.T) {
+func TestHookStartsOnlyUnderTheLeaseAndIsNotRestartedByALapse(t *testing.T) {
 	gate := &switchGate{}
-	mover, calls := startHook(t, gate, time.Minute, `[ $n = 1 ] && sleep 100; exit 0`)
+	mover, calls := startHook(t, gate, time.Minute, `sleep 1`)
 	nettest.Must(t, mover.Hold(service, 1))
-	for round := range 2 {
-		time.Sleep(time.Second)
-		if len(calls()) != round {
-			t.Fatalf("calls with the gate shut = %v", calls())
-		}
-		gate.open.Store(true)
-		eventually(t, "next attempt", func() bool { return len(calls()) == round+1 })
-		gate.open.Store(false)
+	if time.Sleep(time.Second); len(calls()) != 0 {
+		t.Fatalf("calls with the gate shut = %v", calls())
+	}
+	gate.open.Store(true)
+	eventually(t, "an attempt", func() bool { return len(calls()) == 1 })
+	gate.open.Store(false)
+	time.Sleep(10 * gatePoll)
+	gate.open.Store(true)
+	if eventually(t, "drawn", func() bool { return mover.Drawn(service) }); len(calls()) != 1 {
+		t.Fatalf("calls = %v", calls())
 	}
 }
 

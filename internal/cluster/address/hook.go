@@ -77,16 +77,8 @@ func (h hook) hold(d *draw) {
 	}
 }
 
-// runUnderLease kills the hook when the gate shuts.
+// runUnderLease leaves it to the leash that the hook does nothing while the gate is shut.
 func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	h.running.Go(func() {
-		for ctx.Err() == nil && h.gate.Open() {
-			clock.Pause(ctx, gatePoll)
-		}
-		cancel(errLeaseLost)
-	})
 	err := h.run(ctx, "hold", ip, h.leash)
 	if exit := new(exec.ExitError); h.leash != nil && errors.As(err, &exit) && exit.ExitCode() == LeashLapsed {
 		return errLeaseLost

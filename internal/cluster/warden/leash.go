@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -21,8 +22,12 @@ import (
 // leashProgram does not have the node's name in its own, so that it outlasts a signal to every process of that name.
 const leashProgram = "hook-leash"
 
-// Leash makes a command that has not been started run under a process which kills it, and all that it has started,
-// when the lease lapses, when this process dies or is stopped, or when the command is cancelled.
+// longestRest outlasts the longest stall that a server is waited for.
+const longestRest = 4 * time.Second
+
+// Leash makes a command that has not been started run under a process which stops it, and all that it has started, while
+// the lease has lapsed or this process is stopped. So a brief lapse does not have its request made twice. They are killed
+// when that lasts, when this process dies, or when the command is cancelled.
 func (p *Page) Leash(command *exec.Cmd) {
 	command.Args = append([]string{leashProgram, strconv.Itoa(os.Getpid()), command.Path}, command.Args[1:]...)
 	command.Path, command.ExtraFiles = "/proc/self/exe", []*os.File{p.file}
@@ -57,10 +62,18 @@ func leash(args []string) error {
 		return err
 	}
 	go func() { ended <- command.Wait() }()
-	for looks := time.Tick(lookEvery); leased(); {
+	var restsSince clock.Boot
+	for looks := time.Tick(lookEvery); os.Getppid() == pid && (restsSince == 0 || clock.BootNow().Sub(restsSince) < longestRest); {
+		if !leased() {
+			restsSince = cmp.Or(restsSince, clock.BootNow())
+			signalDescendants("self", unix.SIGSTOP) // At each look, since one may just have started another.
+		} else if restsSince != 0 {
+			restsSince = 0
+			signalDescendants("self", unix.SIGCONT)
+		}
 		select {
 		case err := <-ended:
-			if err != nil {
+			if err != nil || restsSince != 0 {
 				killDescendants()
 			}
 			return err
@@ -76,22 +89,36 @@ func leash(args []string) error {
 
 var errLapsed = errors.New("the lease ran out")
 
-// killDescendants goes from the top down, so that no script takes the death of a child as its cue to go on.
-func killDescendants() {
-	for {
-		killed := 0
-		lists, _ := filepath.Glob("/proc/self/task/*/children") // The pattern is well formed.
-		for _, list := range lists {
-			children, _ := os.ReadFile(list) // Its thread may have ended.
-			for child := range strings.FieldsSeq(string(children)) {
-				if pid, err := strconv.Atoi(child); err == nil && unix.Kill(pid, unix.SIGKILL) == nil {
-					_, _ = unix.Wait4(pid, nil, 0, nil) // By then its children are ours.
-					killed++
-				}
+// childrenOf takes a process's name in /proc.
+func childrenOf(process string) (pids []int) {
+	lists, _ := filepath.Glob("/proc/" + process + "/task/*/children") // The pattern is well formed.
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // Its thread may have ended.
+		for child := range strings.FieldsSeq(string(children)) {
+			if pid, err := strconv.Atoi(child); err == nil {
+				pids = append(pids, pid)
 			}
 		}
-		if killed == 0 {
-			return
+	}
+	return pids
+}
+
+func signalDescendants(of string, signal unix.Signal) {
+	for _, pid := range childrenOf(of) {
+		_ = unix.Kill(pid, signal) // It may have ended.
+		signalDescendants(strconv.Itoa(pid), signal)
+	}
+}
+
+// killDescendants goes from the top down, so that no script takes the death of a child as its cue to go on.
+func killDescendants() {
+	for killed := true; killed; {
+		killed = false
+		for _, pid := range childrenOf("self") {
+			if unix.Kill(pid, unix.SIGKILL) == nil {
+				_, _ = unix.Wait4(pid, nil, 0, nil) // By then its children are ours.
+				killed = true
+			}
 		}
 	}
 }

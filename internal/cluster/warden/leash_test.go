@@ -65,6 +65,7 @@ func TestALeashedCommandEndsWithTheLeaseOrItsServer(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			file := filepath.Join(t.TempDir(), "pid")
@@ -83,6 +84,36 @@ func TestALeashedCommandEndsWithTheLeaseOrItsServer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALeashedCommandRestsThroughABriefLapseAndGoesOn(t *testing.T) {
+	t.Parallel()
+	page, err := NewPage()
+	nettest.Must(t, err)
+	extend := func(by time.Duration) { page.Until.Store(int64(clock.BootNow().Add(by))) }
+	extend(time.Hour)
+	file := filepath.Join(t.TempDir(), "pid")
+	command := exec.CommandContext(t.Context(), "sh", "-c", `setsid -w sh -c 'echo $$ >"$0"; until [ -e "$0.go" ]; do sleep 0.01; done; touch "$0.done"' "$0"`, file)
+	page.Leash(command)
+	nettest.Must(t, command.Start())
+	pid := awaitPid(t.Context(), file)
+	extend(0)
+	for state := byte(0); state != 'T'; time.Sleep(time.Millisecond) {
+		stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+		nettest.Must(t, err)
+		if state, _ = parseStat(stat); state == 'D' { // It is in the middle of starting a child, which is stopped.
+			break
+		}
+	}
+	nettest.Must(t, os.WriteFile(file+".go", nil, 0o600))
+	time.Sleep(200 * time.Millisecond)
+	if _, err := os.Stat(file + ".done"); err == nil {
+		t.Error("it acted without the lease")
+	}
+	extend(time.Hour)
+	nettest.Must(t, command.Wait())
+	_, err = os.Stat(file + ".done")
+	nettest.Must(t, err)
 }
 
 func TestALeashedCommandGivesItsOutputAndOutcome(t *testing.T) {

@@ -96,7 +96,7 @@ func (a *alarm) settle(s *step) (over bool) {
 		return true
 	}
 	txn.Expired(&a.askAt, s.Now)
-	if s.Admitted || s.Save {
+	if s.Admitted || s.Saving() == leg.SaveFirst {
 		if a.Webhook && !a.posted {
 			a.posted, s.out.Requests = true, append(s.out.Requests, a.Alert)
 		}
@@ -118,7 +118,8 @@ func (a *alarm) located(s *step, e Located) {
 	if a == nil || !s.Admitted || e.Err != nil || e.Phone.Tenant != a.Alert.Tenant || !slices.Contains(a.Desks, e.Phone.Extension) {
 		return
 	}
-	a.Desks, s.SaveSoon = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension }), true
+	a.Desks = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension })
+	s.Note(leg.Learnt)
 	tenant, _ := s.Directory.Tenant(a.Alert.Tenant)
 	text := fmt.Sprintf("EMERGENCY: %s has called %s. Call back on %s.", cmp.Or(a.Alert.Name, "The phone")+" at "+a.Alert.Extension, a.Alert.Number, cmp.Or(a.Alert.Callback, "no number"))
 	for _, contact := range e.Contacts {

@@ -54,7 +54,7 @@ func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
 	s := b.s
 	if s.Transfer != nil && s.Transfer.By == l.ID {
 		s.leave(l)
-		s.Save = true
+		s.Note(leg.LegsChanged)
 		return
 	}
 	if (transfers{s}).target() == l {

@@ -54,7 +54,7 @@ func (d *dialler) branchOf(l *leg.Leg) *hunt.Branch { return d.Branches[l.Place.
 
 func (d *dialler) settle(s *step) {
 	if d != nil && d.GatherOver(s.Now) && !s.Admitted {
-		s.Save = true
+		s.Note(leg.Admission)
 	}
 	d.keepVigil(s)
 	for s.Hunt != nil { // A transfer that fails, or a script, may start another.
@@ -275,7 +275,7 @@ func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
 	d.rang = d.rang || p.Status == sipgo.StatusRinging
 	// An answered call goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
-	switch s.Save = s.Save || p.Reliable && s.answered(); {
+	switch s.NoteIf(p.Reliable && s.answered(), leg.Agreed); {
 	case s.Transfer != nil:
 	case p.EarlyMedia && d.passEarlyMedia(s, l):
 		if d.Progress = sipgo.StatusSessionInProgress; p.Status == sipgo.StatusRinging {
@@ -341,7 +341,8 @@ func (d *dialler) close(s *step, winner *leg.Leg) {
 			s.leave(l)
 		}
 	}
-	s.Hunt, s.Save, winner.Place.Branch = nil, true, 0
+	s.Hunt, winner.Place.Branch = nil, 0
+	s.Note(leg.LegsChanged)
 	if s.Transfer == nil {
 		s.connect(s.leg(d.For), winner)
 		s.endScript()
@@ -400,7 +401,7 @@ func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
 		return
 	}
 	b, flow := s.Hunt.Branches[branch], attempt.Flow
-	if !b.Target.Emergency && !b.Target.Feature && s.keepsReturning() {
+	if !exemptFromLoops(b) && !b.Target.Feature && s.keepsReturning() {
 		b.Fail(routing.Loop, false)
 		return
 	}

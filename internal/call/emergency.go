@@ -5,6 +5,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
@@ -34,6 +35,9 @@ func (c *call) exemptFromCounts(l *leg.Leg) bool {
 
 // exemptFromClearing reports whether the call goes on past its longest length, and rings on for a caller who does not respond.
 func (c *call) exemptFromClearing() bool { return c.seeksHelp() }
+
+// exemptFromLoops reports whether a branch is dialled although the call seems to come back through a carrier.
+func exemptFromLoops(b *hunt.Branch) bool { return b.Target.Emergency }
 
 // mayBeTransferred is false for a call that would take its exemptions to somebody else.
 func (c *call) mayBeTransferred() bool { return !c.Emergency && !c.Excused }

@@ -25,7 +25,7 @@ const (
 
 // forwards reports whether a leg takes an outside caller out again, and is still unanswered.
 func (c *call) forwards(l *leg.Leg) bool {
-	return c.Hunt != nil && c.Transfer == nil && l.Calling() && limited(l) && !l.Party.Feature && !l.Place.Emergency && !c.leg(c.Hunt.For).IsPhone()
+	return c.Hunt != nil && c.Transfer == nil && l.Calling() && limited(l) && !l.Party.Feature && !exemptFromLoops(c.Hunt.branchOf(l)) && !c.leg(c.Hunt.For).IsPhone()
 }
 
 func (c *call) forwardScope() Scope {
@@ -45,7 +45,7 @@ func (c *call) othersForwards(uses map[Scope]int) int {
 
 // awaitTurn withdraws a forward whose INVITE has not left, to be made again in a moment.
 func (d *dialler) awaitTurn(s *step, l *leg.Leg) {
-	s.Save = true // The leg's place is free only once that is stored.
+	s.Note(leg.LegsChanged) // The leg's place is free only once that is stored.
 	if waited := d.branchOf(l).Postpone(s.Now, forwardPoll/2+time.Duration(s.Rand.Int64N(int64(forwardPoll)))); waited >= forwardWait {
 		d.failed(s, l, routing.Loop, false)
 		return

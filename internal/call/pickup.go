@@ -114,7 +114,8 @@ func (p *pickup) settle(s *step) {
 		s.out.Requests = append(s.out.Requests, FindRinging{lamps.Search{Phone: lamps.Phone(p.Wanted), Picker: s.leg(callerLeg).Party.Extension}})
 		p.askAt = s.Now.Add(askAgain)
 	case s.leg(callerLeg).Audio.Anchor.IsValid():
-		s.out.Join, s.Save, p.askAt = p.Other, s.Save || !s.Admitted, s.Now.Add(askAgain)
+		s.out.Join, p.askAt = p.Other, s.Now.Add(askAgain)
+		s.NoteIf(!s.Admitted, leg.Admission)
 	}
 }
 

@@ -141,9 +141,11 @@ func (s *step) settleScript() {
 	l := s.leg(p.For)
 	effects := p.Advance(p.world(s, l), p.Program.running())
 	if p.admittedAt = (time.Time{}); s.Admitted {
-		s.Save = s.Save || effects.Save || s.awaitsCount(l) && !s.limits.counting
+		s.NoteIf(effects.Save, leg.Scripted)
+		s.NoteIf(s.awaitsCount(l) && !s.limits.counting, leg.Admission)
 	} else if l.Audio.Anchor.IsValid() { // The first save may come too late for the caller, so it promises nothing.
-		s.Save, p.admittedAt = true, s.Now
+		p.admittedAt = s.Now
+		s.Note(leg.Admission)
 	}
 	if effects.Report && s.View.Reachable(l.Audio.Anchor.Addr()) {
 		s.Reports = append(s.Reports, l.Audio.Anchor)

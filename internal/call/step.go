@@ -149,7 +149,7 @@ func (s *step) settle() Effects {
 	s.Hunt.prepareInvites(s)
 	s.eachLeg(leg.Side.SettleAnswer)
 	s.eachLeg(leg.Side.SettleSession)
-	s.out.Count = s.Save && s.needsCount()
+	s.out.Count = s.Saving() == leg.SaveFirst && s.needsCount()
 	s.limits.counting = s.limits.counting || s.out.Count
 	s.Hunt.releaseInvites(s)
 	if s.Alarm.settle(s) {
@@ -178,24 +178,25 @@ func (s *step) settleBills() {
 			if left := s.closeBill(l); s.Transfer != nil && s.Transfer.By == l.ID {
 				s.Transfer.Left, s.Bounds.Transferor = left.At, left
 			}
-			s.Save = true // Its anchor may now be removed, and the end told, so an heir could not learn the same again.
+			s.Note(leg.Witnessed) // Its anchor may now be removed, and the end told, so an heir could not learn the same again.
 		}
 		open = open || l.Life.Leaving()
 	}
 	if s.Ended && !s.Recorded && !open {
-		s.out.Record, s.Save = s.giveRecord(), true
+		s.out.Record = s.giveRecord()
+		s.Note(leg.LegsChanged)
 	}
 }
 
 func (s *step) effects() Effects {
-	if s.Save {
-		s.Admitted, s.SaveSoon = true, false
+	out, saving := s.out, s.Saving()
+	if saving == leg.SaveFirst {
+		s.Admitted = true
 		for _, l := range s.Legs {
 			l.Saved()
 		}
 	}
-	out := s.out
-	out.Save, out.SaveSoon, out.Done = s.Save, s.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil
+	out.Save, out.SaveSoon, out.Done = saving == leg.SaveFirst, saving == leg.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil
 	out.Send, out.Locate, out.Resolve, out.Allocate, out.Ask = s.Messages, s.Phones, s.Hosts, s.Allocations, s.Reports
 	out.Stays = s.Stays
 	return out
@@ -217,7 +218,8 @@ func (s *step) end(why routing.Failure, at time.Time) {
 	if s.Transfer != nil {
 		s.endWithTransferor(transfers{s}.cutShort())
 	}
-	s.Ended, s.Save = true, true
+	s.Ended = true
+	s.Note(leg.LegsChanged)
 	s.noteEnd(why)
 	for _, l := range s.Legs {
 		if l.In.Unanswered() {

@@ -35,7 +35,8 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 		return leg.Reply{Status: sipgo.StatusForbidden}
 	}
 	t.For, t.To = peer.ID, plainText(t.To)
-	s.Transfer, s.Returned, l.Place.Referred, s.Save = t, nil, true, true
+	s.Transfer, s.Returned, l.Place.Referred = t, nil, true
+	s.Note(leg.LegsChanged)
 	if s.notify(sipgo.StatusTrying); t.Stage() == transfer.Joining {
 		s.askJoin()
 	} else {
@@ -172,7 +173,7 @@ func (s transfers) failed(failure routing.Failure) {
 	default:
 		s.end(routing.Completed, s.Now)
 	}
-	s.Save = true
+	s.Note(leg.LegsChanged)
 }
 
 // leftUnaware rings back a transferor who hung up at the given time, before it can have learnt that its transfer failed.
@@ -213,7 +214,8 @@ func (s transfers) made(target *leg.Leg) {
 	if target != nil {
 		target.Place.Succeeds = succeeds
 	}
-	s.Transfer, s.Save = nil, true
+	s.Transfer = nil
+	s.Note(leg.LegsChanged)
 }
 
 func (c *call) Seeks(machine Machine) bool {
@@ -293,7 +295,8 @@ func (s transfers) join(o transfers) {
 		s.made(target)
 		s.connect(s.leg(t.For), target)
 	}
-	o.GaveAway, s.Save = true, true
+	o.GaveAway = true
+	s.Note(leg.LegsChanged)
 	o.end(routing.Transferred, s.Now)
 }
 

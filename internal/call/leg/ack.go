@@ -102,6 +102,7 @@ func (a *Ack) settle(s Side) {
 		answer.RTP = s.Advertised(s.Home) // Any address will do in an answer that BYE follows.
 	}
 	s.Session.SetLocal(answer, s.Rand)
-	a.Exchange, s.Save = a.Exchange.Sent(), true
+	a.Exchange = a.Exchange.Sent()
+	s.Note(Agreed)
 	a.send(s, a.Seq)
 }

@@ -74,11 +74,12 @@ func (a *Audio) moveTo(anchor netip.AddrPort) {
 // Report takes a report of the anchor.
 func (a *Audio) Report(s Side, r media.Report) {
 	if r.Learnt != a.Learnt {
-		a.Learnt, s.SaveSoon = r.Learnt, true
+		a.Learnt = r.Learnt
+		s.Note(Learnt)
 	}
 	if before := a.Sending; s.State != Clearing {
-		s.Save = a.Sending.Take(r.Sent, ident.Epoch(s.Seq>>16)) || s.Save
-		s.SaveSoon = s.SaveSoon || a.Sending != before
+		s.NoteIf(a.Sending.Take(r.Sent, ident.Epoch(s.Seq>>16)), Granted)
+		s.NoteIf(a.Sending != before, Learnt)
 	}
 	offered := s.Session.Local.Codecs // The end sends under our numbers.
 	if i := slices.IndexFunc(offered, func(c sdp.Codec) bool { return c.Type == r.PayloadType && c.Voice() }); i >= 0 && r.Packets > 0 {
@@ -86,7 +87,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 	}
 	a.Quality.add(&r)
 	s.Life.Report(r)
-	s.SaveSoon = s.SaveSoon || r.Heard && s.Unconfirmed() // An heir would know of no other sign from it.
+	s.NoteIf(r.Heard && s.Unconfirmed(), Learnt) // An heir would know of no other sign from it.
 }
 
 // settle asks for a phone's anchor at its own server, and for a carrier's at the owner.
@@ -123,11 +124,12 @@ func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 	switch {
 	case a.Anchor.IsValid():
 		if err == nil && a.needsOnward(s) && !s.View.Leaving(anchor.Addr()) {
-			a.Onward, a.allocateAt, s.Save = anchor, time.Time{}, true
+			a.Onward, a.allocateAt = anchor, time.Time{}
+			s.Note(Granted)
 		}
 	case err == nil:
 		a.Anchor, a.allocateAt = anchor, time.Time{}
-		s.noteChange()
+		s.Note(Learnt)
 	case s.State == Up || s.Call.Status().Answered:
 		a.allocateAt = s.Now.Add(askAgain / 10)
 	case s.Ours:

@@ -64,7 +64,7 @@ func (d *Destination) Resolved(s Side, host sip.Host, remotes []netip.AddrPort) 
 		}
 	}
 	if copy(d.Addresses[:], slices.Compact(usable)) > 0 {
-		s.noteChange()
+		s.Note(Learnt)
 	} else {
 		d.failed(s)
 	}

@@ -46,7 +46,7 @@ func (d *display) settle(s Side) {
 
 // answered takes the final response to the UPDATE, which is a session refresh too (RFC 4028 §7.4).
 func (d *display) answered(s Side, res *sipgo.Response) {
-	if s.SaveSoon = true; res.IsSuccess() {
+	if s.Note(Learnt); res.IsSuccess() {
 		*d = display{}
 		s.Timer.Renew(session.GrantedTimer(res), s.Now)
 	} else {

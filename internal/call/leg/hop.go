@@ -97,7 +97,7 @@ func (s Route) Resolved(host sip.Host, remotes []netip.AddrPort) {
 		sameHost := slices.IndexFunc(remotes, func(r netip.AddrPort) bool { return r.Addr() == before.Remote.Addr() })
 		lookup.Remote = remotes[max(0, sameHost, slices.Index(remotes, before.Remote))]
 	}
-	s.noteChange()
+	s.Note(Learnt)
 	if s.followDialog(); s.Path.Flow != before && s.Ack.Seq != 0 {
 		s.Ack.send(s.Side, s.Ack.Seq)
 	}

@@ -167,8 +167,8 @@ func (in *Incoming) settle(s Side) {
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
 	}
 	// 100 Trying stops the retransmissions from which another server could learn of the request.
-	if s.In != nil && in.Status == 0 && (s.Save || !in.first() || s.Call.Status().Admitted) {
-		s.Save = s.Save || !in.first()
+	if s.In != nil && in.Status == 0 && (s.Saving() == SaveFirst || !in.first() || s.Call.Status().Admitted) {
+		s.NoteIf(!in.first(), Decided)
 		in.Status = sipgo.StatusTrying
 		in.send(s)
 	}
@@ -221,7 +221,8 @@ func (in *Incoming) Describe(s Side) bool {
 
 // Accept gives a first INVITE its 200 OK, which follows the save that makes the call one that survives.
 func (in *Incoming) Accept(s Side, earlyMedia bool) {
-	s.State, s.NeedsBye, s.Save = Up, true, true
+	s.State, s.NeedsBye = Up, true
+	s.Note(LegsChanged)
 	s.Life.CallerAnswered(s.Now.UTC(), earlyMedia)
 	if s.IsPhone() && s.Path.Device == "" {
 		s.Locate(s.Phone()) // It could not be recognised once a NAT has changed its flow and its Contact.
@@ -241,12 +242,12 @@ func (in *Incoming) settleReinvite(s Side) {
 			offer.Codecs = offer.Codecs.With(inUse) // The end cannot refuse this offer.
 		}
 		s.Session.SetLocal(offer, s.Rand)
-		s.Save = true
+		s.Note(Agreed)
 	case s.offers().takeOffer(in.Offer):
 	case far.waits():
 		// Each would wait for the other to be asked, which no end can be while its own re-INVITE is pending.
 		if !s.offers().takeAhead(in.Offer, far.Offered) {
-			s.Save = true
+			s.Note(Decided)
 			in.Finish(s, sipgo.StatusRequestPending)
 			return
 		}
@@ -267,7 +268,8 @@ func (in *Incoming) acked(s Side, req *sipgo.Request, at time.Time) {
 	if in == nil || !in.Final() || in.Seq != req.CSeq().SeqNo {
 		return
 	}
-	s.In, s.SaveSoon = nil, !s.Call.Status().Ended
+	s.In = nil
+	s.NoteIf(!s.Call.Status().Ended, Learnt)
 	if in.first() {
 		s.Life.Acknowledged(at)
 		s.Route().FindDevice() // Its INVITE may have come before its registration was stored.
@@ -280,7 +282,7 @@ func (in *Incoming) acked(s Side, req *sipgo.Request, at time.Time) {
 	answer, _ := readDescription(&req.MessageData)
 	switch {
 	case s.offers().takeAnswer(s.Session.Local, s.Session.Origin.Version, answer):
-		s.Save = true
+		s.Note(Agreed)
 	case !s.Session.Remote.Known():
 		s.Call.End(routing.Incompatible, s.Now)
 	}
@@ -315,7 +317,8 @@ func (in *Incoming) cancelled(s Side, server txn.Server, at time.Time) {
 		s.Call.End(routing.Cancelled, at)
 	} else if in.first() && in.Seq == server.Seq {
 		if s.Unconfirmed() {
-			in.Withdrawn, s.SaveSoon = true, true
+			in.Withdrawn = true
+			s.Note(Learnt)
 		}
 		if s.Path.Guessed { // No copy of the final response may have got through its NAT, which admits this flow.
 			s.Route().followPhone(server.Flow)
@@ -341,7 +344,7 @@ func (in *Incoming) tick(s Side) {
 		in.Finish(s, sipgo.StatusRequestPending)
 	}
 	if txn.Expired(&in.giveUp, s.Now) {
-		s.Save = true
+		s.Note(Decided)
 		in.Finish(s, sipgo.StatusNotAcceptableHere)
 	}
 	switch in.Tick(s.Now) {

@@ -82,7 +82,8 @@ func (s Side) PassOn(k Keypress, to *Leg) Reply {
 	}
 	to.Queue.Add(sipgo.INFO, k.content)
 	to.Queue[len(to.Queue)-1].From = sender{s.LocalTag, k.server.Seq}
-	s.Replies.Owed, s.Save = append(s.Replies.Owed, &owed{Server: k.server, At: k.at}), true
+	s.Replies.Owed = append(s.Replies.Owed, &owed{Server: k.server, At: k.at})
+	s.Note(Decided)
 	return Reply{}
 }
 

@@ -140,7 +140,7 @@ func (s offers) takeOffer(offer sdp.Description) bool {
 }
 
 func (s offers) agree(offer, answer sdp.Description) {
-	s.Save = s.Save || !offer.Equal(&s.Session.Remote) || !answer.Equal(&s.Session.Local)
+	s.NoteIf(!offer.Equal(&s.Session.Remote) || !answer.Equal(&s.Session.Local), Agreed)
 	if !slices.Equal(offer.Codecs, s.Session.Remote.Codecs) {
 		s.Call.Tell(s.Leg, WantsAnew)
 	}
@@ -148,7 +148,8 @@ func (s offers) agree(offer, answer sdp.Description) {
 		s.Out.Early.noteOffer(s.Leg, offer)
 	}
 	if in := s.In; in != nil && in.Exchange == session.OfferSent && s.Session.Remote.Known() {
-		in.Exchange, s.Save = session.AnswerSent, true // The answer in its ACK is older than this offer.
+		in.Exchange = session.AnswerSent // The answer in its ACK is older than this offer.
+		s.Note(Agreed)
 	}
 	before := s.Session
 	s.setRemote(offer)
@@ -224,8 +225,8 @@ func (s offers) refreshed(req *sipgo.Request) {
 	if s.State == Up {
 		s.Timer.Renew(session.RequestedTimer(req), s.Now)
 	}
-	s.SaveSoon = true
-	s.Save = s.Save || s.Target != target || s.Timer.Seconds != timer.Seconds || s.Timer.Ours != timer.Ours
+	s.Note(Learnt)
+	s.NoteIf(s.Target != target || s.Timer.Seconds != timer.Seconds || s.Timer.Ours != timer.Ours, Agreed)
 }
 
 // inside reports whether an address and port are the cluster's own.

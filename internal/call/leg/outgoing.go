@@ -92,7 +92,8 @@ func (o *Outgoing) deadline() time.Time {
 // Prepare makes this the leg's first INVITE, for the given waiting end. The save that follows holds enough to repeat
 // or cancel it.
 func (o *Outgoing) Prepare(s Side, waiting *Leg) {
-	s.State, s.Out, s.Save = Ringing, o, true
+	s.State, s.Out = Ringing, o
+	s.Note(LegsChanged)
 	o.URI, o.Phase, o.SentBy, o.Method, o.Seq = s.Target, Prepared, s.Advertised(s.Path.Flow.Local), sipgo.INVITE, s.Next()
 	codecs := waiting.Session.Remote.Codecs
 	if waiting.State == Up {
@@ -255,7 +256,8 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 	case s.State != Clearing && !res.IsSuccess() &&
 		(o.Credentials.answer(s, res, o.dialog(s.Leg).URI(), o.content(s.Leg, "").Body) || o.first() && s.Timer.Raise(res)):
 		s.Queue.withdraw()
-		o.Seq, o.RSeq, o.Forks, o.Early, s.Save = s.Next(), 0, nil, early{}, s.Save || o.first() || o.replacing()
+		o.Seq, o.RSeq, o.Forks, o.Early = s.Next(), 0, nil, early{}
+		s.NoteIf(o.first() || o.replacing(), Requested)
 		o.startInTurn(s)
 		o.Limit(s, o.Patience)
 	case o.replacing():
@@ -332,7 +334,7 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 	s.Ack.send(s, o.Seq)
 	switch {
 	case s.State == Clearing:
-		s.Save = true
+		s.Note(LegsChanged)
 	case !s.Session.Remote.Known():
 		s.Call.Failed(s.Leg, routing.Incompatible, false)
 	default:
@@ -365,7 +367,8 @@ func (o *Outgoing) cancelAnswered(s Side, res *sipgo.Response) {
 	if !res.IsSuccess() {
 		// If the first copy is merely late, only the response to another can tell us that it rings.
 		o.start(s)
-		o.Phase, o.Expires, s.Save = CancelMissed, s.Now.Add(txn.Timeout), true
+		o.Phase, o.Expires = CancelMissed, s.Now.Add(txn.Timeout)
+		s.Note(Requested)
 		return
 	}
 	if o.Phase, o.Expires = Cancelled, s.Now.Add(txn.T2+txn.T1); o.ViaGone {
@@ -377,7 +380,7 @@ func (o *Outgoing) cancelAnswered(s Side, res *sipgo.Response) {
 // clearUnanswered ends the dialog of a cancelled INVITE whose final response never came, in case that was a 200.
 func (o *Outgoing) clearUnanswered(s Side) {
 	s.Queue.drop(sipgo.CANCEL)
-	s.Save = true // An heir that repeated the INVITE could lose the end's tag.
+	s.Note(Requested) // An heir that repeated the INVITE could lose the end's tag.
 	// If the INVITE had no offer, the ACK would need the answer to one that we never saw.
 	if s.NeedsBye = s.RemoteTag != ""; s.NeedsBye && o.Offer.Known() {
 		s.wire().send(&s.Dialog, dialog.Request{Method: sipgo.ACK, Seq: o.Seq})

@@ -81,7 +81,8 @@ func (o *Owed) inherit(s Side) {
 
 func (d *owed) answer(s Side, status int) {
 	s.Replies.give(s, d.way(s), Reply{Status: status})
-	d.Status, d.answeredAt, s.Save = status, s.Now, true
+	d.Status, d.answeredAt = status, s.Now
+	s.Note(Decided)
 }
 
 // way follows an end that has lost its connection or its service address since it sent the digit.

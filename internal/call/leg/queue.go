@@ -113,7 +113,8 @@ func (q *Queue) settle(s Side) {
 		r.Seq = s.Next()
 	}
 	if r.Method == sipgo.INFO && !r.probes(s.Leg) {
-		r.Digit, s.Save = &digit{Flow: s.Path.Flow, At: s.Now}, true
+		r.Digit = &digit{Flow: s.Path.Flow, At: s.Now}
+		s.Note(Requested)
 	}
 	if r.Client = s.wire().begin(r.Method, r.Seq); r.probes(s.Leg) {
 		r.Next = s.Now.Add(txn.T1) // On any transport.
@@ -166,7 +167,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	case r.Method == sipgo.UPDATE:
 		s.Display.answered(s, res)
 	case r.Method == sipgo.NOTIFY:
-		s.SaveSoon = true
+		s.Note(Learnt)
 	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
 		s.Call.End(routing.ServerLost, s.Now)
 	case r.probes(s.Leg) && r.Fork != nil:

@@ -192,7 +192,7 @@ func (s Recovery) loseAddress() {
 		out.ViaGone = true
 		if out.cancelAnew(); s.Calling() {
 			s.Call.Redial(s.Leg)
-			s.Save = true // An heir would take the callee's 487 for a refusal.
+			s.Note(LegsChanged) // An heir would take the callee's 487 for a refusal.
 		}
 	}
 }

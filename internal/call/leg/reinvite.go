@@ -89,7 +89,7 @@ func (s offers) settle() {
 	out.Offer, out.Fields = s.reoffer(), s.Display.fields(s.Leg)
 	s.Audio.offerOnward(s.Side, &out.Offer)
 	out.open(s.Side)
-	s.Save = s.Save || s.Recovery().mayGoUnheard() && out.Seq != s.savedSeq+1 && !opensEpoch(out.Seq)
+	s.NoteIf(s.Recovery().mayGoUnheard() && out.Seq != s.savedSeq+1 && !opensEpoch(out.Seq), Requested)
 }
 
 // answered takes the final response to our re-INVITE.
@@ -165,8 +165,8 @@ func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 	// Narrowing our own offer to the codecs in use is no change.
 	local.Codecs = local.Codecs.Shared(remote.Codecs)
 	remote.Codecs = remote.Codecs.Shared(local.Codecs)
-	s.SaveSoon = true
-	s.Save = s.Save || !local.Equal(&s.Session.Local) || !remote.Equal(&s.Session.Remote) || target != s.Target
+	s.Note(Learnt)
+	s.NoteIf(!local.Equal(&s.Session.Local) || !remote.Equal(&s.Session.Remote) || target != s.Target, Agreed)
 	s.checkCodecs()
 }
 

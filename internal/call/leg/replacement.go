@@ -78,7 +78,8 @@ func (r *Replacement) invite(s Side) {
 	fields := txn.Fields("").With("Require", "replaces").With("Replaces", s.CallID+";to-tag="+s.RemoteTag+";from-tag="+s.LocalTag)
 	fields = fields.With("Referred-By", s.Local) // The only authority that an end which never challenged us can check (§3).
 	s.Session.RenewKey(s.Rand)
-	r.Tries, s.Save = r.Tries+1, true
+	r.Tries++
+	s.Note(Requested)
 	(&Outgoing{Offer: s.offers().reoffer(), Fresh: &fresh, Fields: fields}).open(s)
 }
 
@@ -99,7 +100,8 @@ func (r *Replacement) answered(s Side, out *Outgoing, res *sipgo.Response) {
 // askCallback transfers the end to its own leg. The URI names the leg as our tag does, and its secret stands in for a
 // password.
 func (r *Replacement) askCallback(s Side) {
-	r.Callback, s.Save = fmt.Sprintf("%s-%016x", s.LocalTag, s.Rand.Uint64()), true
+	r.Callback = fmt.Sprintf("%s-%016x", s.LocalTag, s.Rand.Uint64())
+	s.Note(Requested)
 	uri := strings.Replace(s.Contact(s.wire().origin(s.Path.Flow)), ":call@", ":"+r.Callback+"@", 1)
 	s.Queue.Add(sipgo.REFER, txn.Content{Fields: txn.Fields("").With("Refer-To", uri)})
 	s.offers().want(callbackTime)
@@ -146,7 +148,8 @@ func (l *Leg) CallsBackFrom(old *Leg) bool {
 
 func (r *Replacement) changeDialog(s Side, fresh dialog.Dialog) {
 	r.FirstCallID, r.Tries, fresh.Seq = cmp.Or(r.FirstCallID, s.CallID), 0, s.Seq
-	s.Dialog, s.Queue, s.Replies, s.Save = fresh, nil, Replies{}, true
+	s.Dialog, s.Queue, s.Replies = fresh, nil, Replies{}
+	s.Note(Agreed)
 	s.Call.DialogReplaced(s.Leg)
 }
 

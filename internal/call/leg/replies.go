@@ -58,7 +58,7 @@ type sentReply struct {
 func (r *Replies) give(s Side, server txn.Server, reply Reply) {
 	reply.Seq = server.Seq
 	r.Kept = keepLast(r.Kept, reply)
-	s.Save = s.Save || reply.Status >= 300 && s.State != Clearing
+	s.NoteIf(reply.Status >= 300 && s.State != Clearing, Decided)
 	if reply.send(s, server); server.Flow.Transport != sip.UDP {
 		r.overStream = &sentReply{server, reply, s.Now}
 	}
@@ -88,7 +88,7 @@ func keepLast[T any](kept []T, next T) []T {
 // finish notes the final response to a re-INVITE, which its Incoming gives.
 func (r *Replies) finish(s Side, seq uint32, status int) {
 	r.Finished = keepLast(r.Finished, seq)
-	s.Save = s.Save || status >= 300
+	s.NoteIf(status >= 300, Decided)
 }
 
 func (r *Replies) finished(seq uint32) bool { return slices.Contains(r.Finished, seq) }

@@ -33,7 +33,7 @@ func (s Route) Located(contacts []registrar.Contact) {
 	device := s.Path.Device
 	finding := s.Path.Update(s.View, contacts, s.Target)
 	if device != s.Path.Device && !s.Unconfirmed() { // Its ACK brings a save.
-		s.noteChange()
+		s.Note(Learnt)
 	}
 	if finding != path.Nothing && s.takeSpare() || finding == path.Returned && !s.Path.Guessed && s.View.Reachable(s.Path.Flow.Local.Addr()) {
 		s.resend()
@@ -74,7 +74,7 @@ func (s Route) use(flow sip.Flow) {
 	}
 	if flow != s.Path.Flow {
 		s.Life.Sever()
-		s.noteChange()
+		s.Note(Learnt)
 	}
 	s.Path.Use(flow)
 }

@@ -112,7 +112,7 @@ func (s Side) Leave() {
 	}
 	s.State, s.Reinvite, s.Audio.former = Clearing, session.Schedule{}, former{}
 	s.probeAt, s.Timer.Due, s.Audio.allocateAt = time.Time{}, time.Time{}, time.Time{}
-	s.noteChange()
+	s.Note(Learnt)
 }
 
 // These return the leg in one of its roles. Each has the logic of one concern, over the leg's state.

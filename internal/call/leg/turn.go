@@ -134,6 +134,7 @@ type Turn struct {
 	FaultAt time.Time
 	Effects
 
+	changes Change
 	// answeredBy is the flow of the event, if that is a response to an INVITE.
 	answeredBy sip.Flow
 	// answerOverdue says that its sender may have stopped waiting for the ACK.
@@ -168,6 +169,3 @@ func (t *Turn) TrunkMoves(name string) bool {
 	record, known := t.View.Trunks[name]
 	return known && (!t.View.Reachable(record.IP) || trunk.Register && record.Registering())
 }
-
-// noteChange asks for a save that nothing waits for. A call that is not admitted has its first still to come.
-func (t *Turn) noteChange() { t.SaveSoon = t.SaveSoon || t.Call.Status().Admitted }

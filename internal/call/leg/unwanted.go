@@ -55,7 +55,7 @@ func (u *Unwanted) response(s Side, res *sipgo.Response) bool {
 		f.start(s)
 	default:
 		*u = slices.Delete(*u, i, i+1)
-		s.noteChange()
+		s.Note(Learnt)
 	}
 	return true
 }
@@ -79,7 +79,8 @@ func (u *Unwanted) deadline() (next time.Time) {
 
 // start saves the BYE, since the end repeats its 200 no longer once it has the ACK.
 func (f *farewell) start(s Side) {
-	f.Client, s.Save = txn.Start(s.Now, sipgo.BYE, s.Next(), f.Flow.Transport), true
+	f.Client = txn.Start(s.Now, sipgo.BYE, s.Next(), f.Flow.Transport)
+	s.Note(Requested)
 	f.Insist(s.Now, f.Flow.Transport)
 	f.sendBye(s)
 }

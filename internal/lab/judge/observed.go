@@ -24,6 +24,7 @@ type Observed struct {
 
 	// The cluster's answers after settling.
 	Records        []records.Record   `json:"records"`
+	Messages       []Message          `json:"messages"`
 	LiveCalls      []ident.CallID     `json:"live_calls"`
 	Takeovers      []cluster.Takeover `json:"takeovers"`
 	DoubleBindings []Bindings         `json:"double_bindings"` // Of the phones that have more than flows.
@@ -32,6 +33,13 @@ type Observed struct {
 	NotRun   []string `json:"not_run"`
 	Problems []string `json:"problems"` // Each fails the run, such as a node that exited by itself.
 	Notes    []string `json:"notes"`
+}
+
+// Message is one that a mailbox has.
+type Message struct {
+	Call ident.CallID `json:"call"`
+	// Packets counts those in its file by the call that sent them, as trace.CallID.Recorded gives that.
+	Packets map[trace.CallID]int `json:"packets"`
 }
 
 // Fault is what became of one of the scenario's faults.

@@ -89,6 +89,12 @@ type Traffic struct {
 	Answered          int     `json:"answered"`
 	RingingDropped    int     `json:"ringing_dropped"`
 	Records           int     `json:"records"`
+	MenuEntries       int     `json:"menu_entries,omitempty"`
+	AskedAgain        int     `json:"asked_again,omitempty"`
+	Messages          int     `json:"messages,omitempty"`
+	MessagesHit       int     `json:"messages_hit,omitempty"`   // Those that were being recorded when a fault touched their calls.
+	MessageLack       Spread  `json:"message_lack_ms,omitzero"` // Of those.
+	Parked            int     `json:"parked,omitempty"`
 	Setup             Spread  `json:"setup_ms"`
 	Boot              Spread  `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.
 	RegistersRefused  int     `json:"registers_refused"`

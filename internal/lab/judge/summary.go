@@ -46,6 +46,10 @@ func (r *Report) Summary() string {
 	}
 	figures(r.Pass, "FAILED")
 	figures(r.Goal, "missed")
+	if t := r.Traffic; t.MenuEntries+t.Messages+t.Parked > 0 {
+		line("%d entries in menus, %d asked for again; %d messages, of which the %d that a fault hit lack %.0f ms at most; %d calls parked",
+			t.MenuEntries, t.AskedAgain, t.Messages, t.MessagesHit, t.MessageLack.Worst, t.Parked)
+	}
 	if r.Lab.Shares > 0 {
 		line("%d calls, %d records; the lab ran %.0f ms late at most and dropped %d of %d packets",
 			r.Traffic.Calls, r.Traffic.Records, max(r.Lab.AudioLate, r.Lab.SignalLate), r.Lab.Drops, r.Lab.Sent)

@@ -161,14 +161,16 @@ func (s *Scenario) checkCalls(c *checker) {
 	within(c, "actions_per_call_minute.attended_transfer", s.Actions.AttendedTransfer, 0, 600)
 	within(c, "actions_per_call_minute.dtmf", s.Actions.DTMF, 0, 600)
 	within(c, "actions_per_call_minute.refresh", s.Actions.Refresh, 0, 600)
+	within(c, "actions_per_call_minute.park", s.Actions.Park, 0, 600)
 	if s.ConcurrentCalls == 0 {
 		return
 	}
 	mix := s.CallMix
 	c.whole("call_mix", map[string]float64{
 		"inbound": mix.Inbound, "outbound": mix.Outbound, "internal": mix.Internal, "ring_group": mix.RingGroup, "forwarded": mix.Forwarded,
+		"menu": mix.Menu, "voicemail": mix.Voicemail,
 	})
-	c.require(s.Trunks > 0 || mix.Inbound+mix.Outbound+mix.RingGroup+mix.Forwarded == 0, "call_mix", "has carrier calls, but there are no trunks")
+	c.require(s.Trunks > 0 || mix.Inbound+mix.Outbound+mix.RingGroup+mix.Forwarded+mix.Menu+mix.Voicemail == 0, "call_mix", "has carrier calls, but there are no trunks")
 	c.require(s.Numbers > 0 || mix.Inbound == 0, "call_mix.inbound", "is above 0, but there are no numbers")
 }
 

@@ -24,6 +24,9 @@ const (
 	NeedlessReinvites        Figure = "needless_reinvites"
 	WrongRefusals            Figure = "wrong_refusals"
 	FalseTakeovers           Figure = "false_takeovers"
+	LostRingingCalls         Figure = "lost_ringing_calls"
+	WrongDigits              Figure = "wrong_digits"
+	LostMessages             Figure = "lost_messages"
 )
 
 // The figures under `goal`.
@@ -41,10 +44,11 @@ var PassFigures = []Figure{
 	MinCallsHit, SilenceMax, DrainGapUnder, LostSavedCalls, DoubleOwners, StaleActionsAccepted, ActionsAfterLease,
 	DoubleRegistrations, DialogErrors, StuckCalls, UnreachableRegistrations, BystanderReregisters, MissingRecords,
 	DuplicateRecords, WrongBills, MissingReinvites, NeedlessReinvites, WrongRefusals, FalseTakeovers,
+	LostRingingCalls, WrongDigits, LostMessages,
 }
 
 // ZeroUnlessLimited are the figures whose limit is 0 in a scenario that gives none.
-var ZeroUnlessLimited = []Figure{WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers}
+var ZeroUnlessLimited = []Figure{WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, LostMessages}
 
 // GoalFigures are only reported.
 var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP99, RefusedShare, RecordError}

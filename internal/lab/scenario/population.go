@@ -228,6 +228,8 @@ const (
 	numberArea      = 291
 	groupArea       = 292
 	forwardArea     = 293
+	menuArea        = 294
+	mailboxArea     = 295
 	firstSubscriber = 2_000_000
 	lastSubscriber  = 9_999_999
 )

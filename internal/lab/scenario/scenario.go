@@ -143,6 +143,8 @@ type CallMix struct {
 	Internal  float64 `yaml:"internal"`
 	RingGroup float64 `yaml:"ring_group"`
 	Forwarded float64 `yaml:"forwarded"`
+	Menu      float64 `yaml:"menu,omitempty"`
+	Voicemail float64 `yaml:"voicemail,omitempty"`
 }
 
 // Actions are rates for each minute of an answered call.
@@ -152,6 +154,7 @@ type Actions struct {
 	AttendedTransfer float64 `yaml:"attended_transfer"`
 	DTMF             float64 `yaml:"dtmf"`
 	Refresh          float64 `yaml:"refresh"`
+	Park             float64 `yaml:"park,omitempty"`
 }
 
 // QuirkShares are shares of endpoints.

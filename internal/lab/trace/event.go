@@ -36,6 +36,7 @@ type Event struct {
 	Path         *Path         `json:"path,omitempty"`
 	Request      *Request      `json:"request,omitempty"`
 	Action       *Action       `json:"action,omitempty"`
+	Entry        *Entry        `json:"entry,omitempty"`
 	DialogError  *DialogError  `json:"dialog_error,omitempty"`
 	Gap          *Gap          `json:"gap,omitempty"`
 	Source       *Source       `json:"source,omitempty"`
@@ -47,7 +48,7 @@ type Event struct {
 	Progress     *Progress     `json:"progress,omitempty"`
 }
 
-// Kind is a kind of call: those of a scenario's call_mix, and two more.
+// Kind is a kind of call: those of a scenario's call_mix, and three more.
 type Kind string
 
 // The kinds of call.
@@ -57,6 +58,9 @@ const (
 	Internal     Kind = "internal"
 	RingGroup    Kind = "ring_group"
 	Forwarded    Kind = "forwarded"
+	Menu         Kind = "menu"
+	Voicemail    Kind = "voicemail"
+	Retrieval    Kind = "retrieval"    // Dials the slot of a parked call.
 	Consultation Kind = "consultation" // The second call of an attended transfer.
 	Probe        Kind = "probe"        // Rings an idle phone and is cancelled; Call.Rang is the result.
 )
@@ -96,12 +100,14 @@ type Call struct {
 	// Lost says why an answered call ended against its parties' will; empty if it did not.
 	Lost  string `json:"lost,omitempty"`
 	Audio bool   `json:"audio,omitempty"`
-	// Parent is the call being transferred, for a Consultation. Joined says that the transfer made the two one.
+	// Parent is the call being transferred, for a Consultation or a Retrieval. Joined says that the transfer made the two one.
 	Parent CallID `json:"parent,omitempty"`
 	Joined bool   `json:"joined,omitempty"`
 	// Tag is the tag of the order that asked for a Probe, and Phone the index of the phone that it called.
 	Tag   string `json:"tag,omitempty"`
 	Phone int    `json:"phone,omitempty"`
+	// Message is set if the caller heard a mailbox's beep.
+	Message *Message `json:"message,omitempty"`
 }
 
 // Party describes an endpoint. Exactly one of Phone and Trunk is an index into the population; the other is -1.
@@ -188,7 +194,7 @@ type Request struct {
 type Action struct {
 	End     EndID  `json:"end"`
 	Call    CallID `json:"call"`
-	Kind    string `json:"kind"` // hold, resume, refresh, dtmf, blind_transfer or attended_transfer.
+	Kind    string `json:"kind"` // hold, resume, refresh, dtmf, park, blind_transfer or attended_transfer.
 	Started Time   `json:"started"`
 	Status  int    `json:"status"` // 200 for success, 0 for no answer, 487 for a transfer that the transferor gave up.
 }

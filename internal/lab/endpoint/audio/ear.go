@@ -31,6 +31,7 @@ type ear struct {
 	transit   time.Duration
 	patience  time.Duration
 	impatient func()
+	attention *attention // In place of a source.
 }
 
 // speaker is an end that belongs in the call, and which of its recent packets have come.
@@ -72,6 +73,10 @@ func (s *Stream) StopListening() {
 	s.port.mu.Lock()
 	defer s.port.mu.Unlock()
 	e := &s.ear
+	if e.attention != nil {
+		s.noteSilence(trace.At(time.Now().Add(-PacketTime)), true) // The newest packet may still be on its way.
+		e.attention = nil
+	}
 	if e.source == nil {
 		return
 	}
@@ -115,7 +120,9 @@ func (s *Stream) receive(l *lane, packet *udp.Packet) {
 	}
 	stamp, ok := readStamp(payload)
 	if !ok {
-		s.counts.Music++
+		if s.counts.Music++; s.ear.attention != nil {
+			s.hearCluster(payload, packet.At)
+		}
 		return
 	}
 	if kind, count := s.oddity(stamp, packet.At); count != nil {

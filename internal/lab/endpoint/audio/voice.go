@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"time"
 
 	"stayline/internal/lab/trace"
@@ -34,6 +35,7 @@ type voice struct {
 	spoke   bool       // In the packet time before this one.
 	digit   int        // Packets of a key press still to send.
 	digitAt uint32     // Its timestamp.
+	event   byte
 }
 
 // course is where audio goes from a time on. An invalid address means nowhere.
@@ -53,11 +55,11 @@ func (s *Stream) aim(to netip.AddrPort, now trace.Time) {
 }
 
 // PressKey sends one RFC 4733 event.
-func (s *Stream) PressKey() {
+func (s *Stream) PressKey(key byte) {
 	s.port.mu.Lock()
 	defer s.port.mu.Unlock()
 	if s.session.EventPayloadType != 0 {
-		s.voice.digit, s.voice.digitAt = digitPackets, s.voice.timestamp
+		s.voice.digit, s.voice.digitAt, s.voice.event = digitPackets, s.voice.timestamp, byte(strings.IndexByte("0123456789*#", key))
 	}
 }
 
@@ -69,6 +71,9 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 	}
 	if s.ear.source != nil && now.Sub(s.ear.at) > 2*PacketTime { // Else spare a look at the far stream.
 		s.checkSilence(now)
+	}
+	if s.ear.attention != nil {
+		s.checkCluster(now)
 	}
 	if s.reporter != nil {
 		s.report(l, now)
@@ -121,10 +126,10 @@ func (s *Stream) pauses(now trace.Time) bool {
 }
 
 func (s *Stream) sendDigit(l *lane, now trace.Time) {
-	const key, volume, endBit = 5, 10, 0x80
+	const volume, endBit = 10, 0x80
 	v := &s.voice
 	event := l.packet[:headerBytes+4]
-	event[headerBytes], event[headerBytes+1] = key, volume
+	event[headerBytes], event[headerBytes+1] = v.event, volume
 	if v.digit <= digitEndPackets {
 		event[headerBytes+1] |= endBit
 	}

@@ -21,7 +21,7 @@ const (
 func (c *call) scheduleAction() {
 	t := c.traffic
 	rates := t.Scenario.Actions
-	picker := scenario.NewPicker([]float64{rates.Hold, rates.BlindTransfer, rates.AttendedTransfer, rates.DTMF, rates.Refresh})
+	picker := scenario.NewPicker([]float64{rates.Hold, rates.BlindTransfer, rates.AttendedTransfer, rates.DTMF, rates.Refresh, rates.Park})
 	perMinute := picker[len(picker)-1]
 	if perMinute == 0 {
 		return
@@ -29,7 +29,7 @@ func (c *call) scheduleAction() {
 	wait := scenario.Seconds(min(60*t.World.Random.ExpFloat64()/perMinute, t.Scenario.Length().Seconds())).Duration()
 	t.after(max(0, time.Until(t.runFrom))+wait, func() {
 		if c.talking() {
-			actions := []func(){c.hold, c.transferBlind, c.transferAttended, c.pressKey, c.refresh}
+			actions := []func(){c.hold, c.transferBlind, c.transferAttended, c.pressKey, c.refresh, c.park}
 			c.try(actions[picker.Pick(t.World.Random)])
 			c.scheduleAction()
 		}
@@ -37,7 +37,7 @@ func (c *call) scheduleAction() {
 }
 
 func (c *call) free() bool {
-	return c.talking() && !c.acting && c.Kind != trace.Consultation && c.pair[0].Confirmed() && c.pair[1].Confirmed()
+	return c.talking() && !c.acting && c.solo == nil && !c.helps() && c.pair[0].Confirmed() && c.pair[1].Confirmed()
 }
 
 func (c *call) try(action func()) {
@@ -93,7 +93,7 @@ func (c *call) pressKey() {
 	e := c.anyEnd()
 	listener, log := c.other(e).Stream, e.begin("dtmf")
 	before := listener.Counts().DTMF
-	e.Stream.PressKey()
+	e.Stream.PressKey('5')
 	c.traffic.after(digitArrives, func() {
 		c.acting = false
 		if listener.Counts().DTMF > before {
@@ -184,7 +184,7 @@ func (t *Traffic) burst(burst scenario.Burst) {
 			}
 		}
 	default:
-		for _, c := range t.sortedCalls(func(c *call) bool { return c.talking() && c.Kind != trace.Consultation }) {
+		for _, c := range t.sortedCalls(func(c *call) bool { return c.talking() && !c.helps() }) {
 			if t.chance(burst.Share) {
 				t.within(over, func() { c.joinBurst(burst.Kind) })
 			}

@@ -33,8 +33,9 @@ type call struct {
 	acting   bool // An action is going on, and no other may start.
 	actedAt  time.Time
 	transfer *transfer
+	solo     solo
 	doubted  *transfer // One that its transferor has given up, and that the cluster may yet make.
-	// consulted is told when a consultation is answered or fails.
+	// consulted is told when a consultation or a retrieval is answered or fails.
 	consulted func()
 }
 
@@ -122,7 +123,9 @@ func (c *call) ring(leg *ua.Leg, d *desk, agent *ua.Agent) {
 		return
 	}
 	caller := c.pair[0]
-	if c.Rang == 0 {
+	if v, inMenu := c.solo.(*visit); inMenu {
+		v.rang(d)
+	} else if c.Rang == 0 {
 		c.Rang = leg.Invited
 		trips := time.Duration(1)
 		if caller.desk != nil {
@@ -154,11 +157,14 @@ func (c *call) react(callee *end) {
 	case c.plan == trace.NoAnswer:
 		c.planned = true
 		callee.Reject(sip.StatusTemporarilyUnavailable)
-	case c.pair[1] == nil:
+	case c.pair[1] == nil && c.Ended == 0:
 		c.pair[1] = callee
 		callee.Answer()
 	}
 }
+
+// helps reports whether the call is placed for another's sake, with which it ends.
+func (c *call) helps() bool { return c.Kind == trace.Consultation || c.Kind == trace.Retrieval }
 
 func (c *call) talking() bool { return c.Answered != 0 && c.Ended == 0 }
 
@@ -171,6 +177,9 @@ func (e *end) Changed() {
 	if c.transfer != nil {
 		c.transfer.check()
 	}
+	if c.solo != nil {
+		c.solo.changed(e)
+	}
 	c.listen()
 }
 
@@ -179,7 +188,14 @@ func (c *call) answered() {
 	c.Status, c.StatusAt, c.Answered = caller.Status, caller.Answered, caller.Answered
 	c.stopWaiting()
 	c.release()
-	if c.pair[1] == nil || c.pair[1].Over() {
+	switch {
+	case c.Kind == trace.Retrieval:
+		c.consulted()
+		return
+	case c.Kind == trace.Menu || c.Kind == trace.Voicemail:
+		c.answeredByCluster()
+		return
+	case c.pair[1] == nil || c.pair[1].Over():
 		if !c.planned {
 			c.conclude("no_callee")
 		}
@@ -208,6 +224,8 @@ func (c *call) hangUp() {
 		c.planned = true
 		c.pair[0].Cancel()
 	case !c.talking():
+	case c.solo != nil:
+		c.solo.hangUp()
 	case c.transfer != nil:
 		if c.transfer.hangUpAfter = true; !c.transfer.referred {
 			c.transfer.fail(sip.StatusRequestTerminated)
@@ -250,6 +268,7 @@ func (e *end) Ended() {
 	case e == c.pair[0] && c.Answered == 0:
 		c.failed(e)
 	case c.transfer != nil && c.transfer.excuses(e):
+	case c.solo != nil && c.solo.excuses(e):
 	case c.doubted != nil && c.doubted.dismisses(e):
 		c.doubted.madeLate()
 	case slices.Contains(c.pair[:], e) && c.talking() && !e.leaving:
@@ -281,7 +300,7 @@ func (c *call) failed(caller *end) {
 	}
 	c.stopWaiting()
 	c.release()
-	if c.Kind == trace.Consultation {
+	if c.helps() {
 		c.consulted()
 	}
 }
@@ -308,12 +327,16 @@ func (e *end) Prompted() bool { return e.talk.prompted() }
 
 func (c *call) prompted() bool {
 	const aftermath = 2 * time.Second
-	return c.transfer != nil || time.Since(c.actedAt) < aftermath
+	_, parking := c.solo.(*parking)
+	return c.transfer != nil || parking || time.Since(c.actedAt) < aftermath
 }
 
 // Notified implements ua.User.
 func (e *end) Notified(status int) {
 	if x := e.talk.transfer; x != nil && x.by == e && x.referred {
 		x.notified(status)
+	}
+	if p, parking := e.talk.solo.(*parking); parking {
+		p.notified(e, status)
 	}
 }

@@ -30,6 +30,8 @@ type route struct {
 	number string
 	to     []*desk // Empty for a call to a carrier.
 	out    int     // The called trunk, if to is empty.
+	// answered says that the cluster itself answers the number, so that neither a phone nor a carrier is rung.
+	answered bool
 }
 
 // An outside number is a trunk's prefix, three digits that name the share, and a counter.
@@ -100,6 +102,12 @@ func (t *Traffic) drawRoute(kind trace.Kind) (route, bool) {
 	case trace.Forwarded:
 		r.number, r.out = tenant.ForwardNumber, tenant.ForwardTrunk
 		return r, ready && t.Carriers[r.out].Ready()
+	case trace.Menu:
+		r.number, r.answered = scenario.MenuNumber(r.tenant), true
+		return r, ready
+	case trace.Voicemail:
+		r.number, r.answered = scenario.MailboxNumber(r.tenant), true
+		return r, ready
 	case trace.RingGroup:
 		if len(tenant.Groups) == 0 {
 			return r, false
@@ -154,7 +162,7 @@ func (t *Traffic) probeRoute(to *desk) (route, bool) {
 }
 
 func (t *Traffic) hasAudio(r route) bool {
-	if len(t.AudioOn) == 0 && t.AudioSample == 0 {
+	if len(t.AudioOn) == 0 && t.AudioSample == 0 || r.answered {
 		return true
 	}
 	var servers []int
@@ -195,7 +203,7 @@ func (t *Traffic) dial(wish intent, r route) *call {
 	for _, d := range r.to {
 		c.reserve(d)
 	}
-	if len(r.to) == 0 {
+	if len(r.to) == 0 && !r.answered {
 		if c.outside = r.number; wish.kind == trace.Forwarded {
 			c.outside = tenant.ForwardTo
 		}

@@ -52,6 +52,7 @@ type Traffic struct {
 	// outside holds the calls on their way to a carrier, by number and oldest first.
 	outside map[string][]*call
 	dialled int
+	slots   map[int][]string // Each tenant's free ones, once it has parked a call.
 
 	arrivals                        *rand.Rand // Apart from other choices, so that faults do not change the arrivals.
 	weight                          float64    // This share's part of all calls.
@@ -75,10 +76,10 @@ type desk struct {
 func Start(config Config) *Traffic {
 	s, people := config.Scenario, config.Population
 	t := &Traffic{
-		Config: config, desk: map[int]*desk{}, calls: map[trace.CallID]*call{}, outside: map[string][]*call{},
+		Config: config, desk: map[int]*desk{}, calls: map[trace.CallID]*call{}, outside: map[string][]*call{}, slots: map[int][]string{},
 		arrivals: rand.New(rand.NewPCG(s.Seed, 1<<32+uint64(config.World.Share))),
 		runFrom:  config.Start.Add(s.Warmup.Duration()), runTo: config.Start.Add((s.Warmup + s.Run).Duration()),
-		kinds:  scenario.NewPicker([]float64{s.CallMix.Inbound, s.CallMix.Outbound, s.CallMix.Internal, s.CallMix.RingGroup, s.CallMix.Forwarded}),
+		kinds:  scenario.NewPicker([]float64{s.CallMix.Inbound, s.CallMix.Outbound, s.CallMix.Internal, s.CallMix.RingGroup, s.CallMix.Forwarded, s.CallMix.Menu, s.CallMix.Voicemail}),
 		trunks: scenario.NewPicker(s.TrunkSkew.Weights(s.Trunks)),
 	}
 	var tenantWeights, numberWeights []float64
@@ -177,7 +178,7 @@ func (t *Traffic) arrive(last time.Time, perSecond float64) {
 }
 
 func (t *Traffic) drawKind() trace.Kind {
-	return []trace.Kind{trace.Inbound, trace.Outbound, trace.Internal, trace.RingGroup, trace.Forwarded}[t.kinds.Pick(t.arrivals)]
+	return []trace.Kind{trace.Inbound, trace.Outbound, trace.Internal, trace.RingGroup, trace.Forwarded, trace.Menu, trace.Voicemail}[t.kinds.Pick(t.arrivals)]
 }
 
 func (t *Traffic) drawIntent(kind trace.Kind) intent {
@@ -202,7 +203,7 @@ func (t *Traffic) sortedCalls(keep func(*call) bool) []*call {
 
 func (t *Traffic) settle() {
 	t.settling = true
-	for _, c := range t.sortedCalls(func(c *call) bool { return c.Kind != trace.Consultation && c.Kind != trace.Probe }) {
+	for _, c := range t.sortedCalls(func(c *call) bool { return !c.helps() && c.Kind != trace.Probe }) {
 		t.within(min(longestHangUp, t.Scenario.Settle.Duration()/4), c.hangUp)
 	}
 }

@@ -24,6 +24,7 @@ const (
 	sampleTime = time.Second / 8000
 	halfWave   = 10 // Samples.
 	sign       = 0x80
+	quietest   = 0x5f // Speech has stretches of the few codes around zero.
 )
 
 // Audio returns a cue as provisioning takes it: 16-bit samples in base64.
@@ -37,7 +38,7 @@ func (c Cue) Audio(length time.Duration) string {
 
 // In returns the cue in a payload of PCMU, or None.
 func In(payload []byte) Cue {
-	if len(payload) <= halfWave || payload[0] != payload[halfWave]^sign {
+	if len(payload) <= halfWave || payload[0] != payload[halfWave]^sign || payload[0]&^sign > quietest {
 		return None
 	}
 	for _, code := range payload {

@@ -109,12 +109,12 @@ func (j *judge) judgeMessages() {
 				j.count(scenario.LostMessages, "the message of %v has other calls' packets: %v", c, file.Packets)
 			}
 		}
-		said := c.Message
-		if len(files) > 1 {
+		switch said := c.Message; {
+		case len(files) > 1:
 			j.count(scenario.LostMessages, "%v has %d messages", c, len(files))
-		} else if said == nil && c.Answered != 0 && c.Ended.Sub(c.Answered) > longestGreeting && len(c.faultsIn(c.Answered, c.Answered.Add(longestGreeting))) == 0 {
+		case said == nil && c.Answered != 0 && c.Ended.Sub(c.Answered) > longestGreeting && len(c.faultsIn(c.Answered, c.Answered.Add(longestGreeting))) == 0:
 			j.count(scenario.LostMessages, "%v heard no beep from %v to %v", c, c.Answered, c.Ended)
-		} else if said != nil {
+		case said != nil:
 			lack := time.Duration(said.Packets-found) * undisturbed
 			if j.judgeMessage(c, len(files) == 1, lack); slices.ContainsFunc(c.faults, func(f *fault) bool { return said.From <= f.At && f.At <= said.To }) {
 				lacks = append(lacks, max(0, lack))

@@ -13,9 +13,10 @@ import (
 var Menus = []string{"77", "78", "87", "88", "7", "8", "777", "778", "787", "788", "877", "878", "887", "888"}
 
 const (
-	// DialledMenus is how many of the Menus callers dial. They begin in the first, to which HomeKey leads back.
+	// DialledMenus is how many of the Menus callers dial.
 	DialledMenus = 4
-	HomeKey      = "*"
+	// HomeKey leads back to the first, in which they begin.
+	HomeKey = "*"
 	// GreetingTime is the length of each menu's greeting.
 	GreetingTime = 4 * time.Second
 	// Mailbox is the extension that takes a tenant's messages. It has no device.

@@ -1078,6 +1078,9 @@ components:
     Reached:
       additionalProperties: false
       properties:
+        answered_ms:
+          format: int64
+          type: integer
         at:
           format: date-time
           type: string
@@ -1487,6 +1490,9 @@ components:
         lease_ns:
           format: int64
           type: integer
+        lent_at:
+          format: date-time
+          type: string
         listed_at:
           format: date-time
           type: string

@@ -2,6 +2,7 @@
 package model
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,9 @@ import (
 func search(t *testing.T, model string, defines ...string) string {
 	t.Parallel()
 	source, err := filepath.Abs(model)
+	if err == nil {
+		_, err = os.Stat(source) // So that go test keeps no result of an older model.
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,6 +83,18 @@ func TestEveryRuleOfSuccessionIsNeeded(t *testing.T) {
 	for _, rule := range []string{"QUIET", "SKIPPING"} {
 		t.Run(rule, func(t *testing.T) {
 			if output := search(t, "heirs.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
+				t.Fatal(output)
+			}
+		})
+	}
+}
+
+func TestALoanIsSafe(t *testing.T) { wantSafe(t, search(t, "loans.pml")) }
+
+func TestEveryRuleOfLendingIsNeeded(t *testing.T) {
+	for _, rule := range []string{"BARRING", "OUTWAITING", "ONE_LOAN", "NAMING", "LOANS_OVER", "ASSUMED_LOAN", "CONFIRMING", "KNOWING", "NO_LOAN"} {
+		t.Run(rule, func(t *testing.T) {
+			if output := search(t, "loans.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
 				t.Fatal(output)
 			}
 		})

@@ -136,6 +136,8 @@ type (
 		RelayedUntil time.Time
 		// Back is when the ends could reach the cluster again, if that was before the step.
 		Back time.Time
+		// LentAt is set if the audio was back before that, at standbys.
+		LentAt time.Time
 		// Lapses are those of the call's addresses, whether or not the old owner saved them.
 		Lapses []Lapse
 	}
@@ -146,8 +148,8 @@ type (
 		Planned bool
 		// LastAlive is when the lost holder stopped working, within half a second, or when a planned move began; else zero.
 		LastAlive time.Time
-		// RelayedUntil and Back are as in Adopted.
-		RelayedUntil, Back time.Time
+		// RelayedUntil, Back and LentAt are as in Adopted.
+		RelayedUntil, Back, LentAt time.Time
 	}
 	// AnchorLost says that an anchor could not be reopened, so that its end needs a new one.
 	AnchorLost struct{ Anchor netip.AddrPort }

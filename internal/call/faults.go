@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -41,7 +42,7 @@ func (s faults) adopted(e Adopted) {
 			s.Record.Takeovers--
 		}
 		s.FaultAt = o.From
-		s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), e.Back))
+		s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), cmp.Or(e.LentAt, e.Back)))
 		for _, l := range s.Legs {
 			s.catchUp(l, e.Lapses, o)
 			// The old owner may have given an end on a leaving address a Contact of its own, and not saved that.
@@ -175,7 +176,7 @@ func (s faults) moved(e Moved) {
 		}
 		anchored := l.Audio.Anchor.Addr() == e.IP
 		if anchored && !e.Planned && l.State == leg.Up {
-			s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), e.Back))
+			s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), cmp.Or(e.LentAt, e.Back)))
 		}
 		if anchored || l.Path.Flow.Local.Addr() == e.IP {
 			s.On(l).Recovery().Moved(e.IP, e.Planned, o)

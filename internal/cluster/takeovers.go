@@ -27,6 +27,8 @@ type Takeover struct {
 	Lease        time.Duration     `json:"lease_ns" cbor:"13,keyasint"`
 	// Unheard is how long it had given no sign of work when it was reported.
 	Unheard time.Duration `json:"unheard_ns" cbor:"14,keyasint"`
+	// LentAt is when standbys had all of its addresses, and so its audio; zero if they did not.
+	LentAt time.Time `json:"lent_at,omitzero" cbor:"180,keyasint,omitzero" level:"2"`
 }
 
 // Key returns the account's key.

@@ -138,6 +138,7 @@ type View struct {
 	Servers   map[ident.Incarnation]Server
 	Addresses map[netip.Addr]Address
 	Trunks    map[string]Trunk
+	Standbys  map[ident.Incarnation]Standbys
 	Members   Members
 	Last      ident.Incarnation // The newest incarnation ever made.
 	// Level says what may be stored and sent. Every node knows the Floor, which is higher only while the level is raised.
@@ -206,6 +207,8 @@ func (v *View) With(rev store.Revision, changes []store.Entry) (*View, error) {
 	maps.Copy(next.Addresses, v.Addresses)
 	next.Trunks = map[string]Trunk{}
 	maps.Copy(next.Trunks, v.Trunks)
+	next.Standbys = map[ident.Incarnation]Standbys{}
+	maps.Copy(next.Standbys, v.Standbys)
 	for _, entry := range changes {
 		if err := next.apply(entry); err != nil {
 			return nil, fmt.Errorf("%s: %w", entry.Key, err)
@@ -225,6 +228,7 @@ func (v *View) apply(entry store.Entry) (err error) {
 		maps.DeleteFunc(v.Servers, func(_ ident.Incarnation, s Server) bool { return s.Key() == entry.Key })
 		maps.DeleteFunc(v.Addresses, func(_ netip.Addr, a Address) bool { return a.Key() == entry.Key })
 		maps.DeleteFunc(v.Trunks, func(_ string, t Trunk) bool { return t.Key() == entry.Key })
+		maps.DeleteFunc(v.Standbys, func(of ident.Incarnation, _ Standbys) bool { return StandbysKey(of) == entry.Key })
 	case entry.Key == MembersKey:
 		v.Members, err = codec.Decode[Members](entry.Value)
 		v.membersRev = entry.Rev
@@ -245,6 +249,11 @@ func (v *View) apply(entry store.Entry) (err error) {
 		address, err = codec.Decode[Address](entry.Value)
 		address.Rev = entry.Rev
 		v.Addresses[address.IP] = address
+	case strings.HasPrefix(entry.Key, standbysPrefix):
+		var standbys Standbys
+		standbys, err = codec.Decode[Standbys](entry.Value)
+		standbys.Rev = entry.Rev
+		v.Standbys[standbys.Of] = standbys
 	case strings.HasPrefix(entry.Key, trunkPrefix):
 		var trunk Trunk
 		trunk, err = codec.Decode[Trunk](entry.Value)

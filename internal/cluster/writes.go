@@ -27,6 +27,7 @@ func (v *View) Join(server Server) (Server, store.Txn) {
 	}
 	for _, earlier := range v.SortedServers() {
 		if earlier.Name == server.Name && !earlier.Fenced {
+			earlier.Heirs = v.firstStandbys(earlier.Incarnation)
 			fence := Fence(earlier)
 			txn.If, txn.Then = append(txn.If, fence.If...), append(txn.Then, fence.Then...)
 		}

@@ -99,6 +99,8 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		}
 		given := clock.BootNow()
 		in.loop.Hurry(func() { in.server.Reported(verdict.Aged(clock.BootNow().Sub(given))) })
+	case lease.Lent, lease.LoanOver, lease.StandbysKnown:
+		in.onLoan(verdict)
 	case lease.Quiet:
 		in.node.mu.Lock()
 		in.actOn(in.succession.Quiet(verdict.Incarnation))
@@ -124,6 +126,10 @@ func (in *incarnation) onGateReopen(shutAt clock.Boot) {
 func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
 	if message.Lamps != nil {
 		offer(in.lampLoop, "lamp", 2*lampBacklog, func() { in.lamps.FromPeer(from, *message.Lamps) })
+		return
+	}
+	if message.Copy != nil || message.Copied != nil { // Holds and hang-ups wait for these, on a server that may not be busy.
+		in.loop.Hurry(func() { in.server.FromPeer(from, message) })
 		return
 	}
 	if message.ToOwner != nil && message.ToOwner.SIP != nil {

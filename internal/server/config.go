@@ -22,6 +22,7 @@ import (
 	"stayline/internal/server/edge"
 	"stayline/internal/server/health"
 	"stayline/internal/server/holder"
+	"stayline/internal/server/standby"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sounds"
@@ -86,6 +87,7 @@ type Config struct {
 type Addresses interface {
 	holder.Service
 	health.Service
+	standby.Service
 	// Missing returns the last time in which an address was off its interface while it was held. That has no end while it lasts.
 	Missing(ip netip.Addr) (from, to time.Time)
 }

@@ -28,6 +28,7 @@ func (s *Server) SetView(view *cluster.View) {
 			s.fenced(server.Incarnation)
 		}
 	}
+	s.keeper.NoteView()
 	s.reach.NoteView()
 	s.router.NoteView(before)
 	s.reconcile()
@@ -65,6 +66,12 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.addresses.AnswerDelivery(*message.AskDelivery, func(answer peer.Delivery) { s.tell(from, peer.Message{Delivered: &answer}) })
 	case message.Delivered != nil:
 		s.takeover.Delivered(*message.Delivered)
+	case message.Copy != nil:
+		s.keeper.Take(from, *message.Copy)
+	case message.Copied != nil:
+		s.copies.Copied(from, *message.Copied)
+	case message.Withdraw != nil:
+		s.copies.Withdraw(*message.Withdraw)
 	case message.Offer != nil:
 		s.owner.Offered(*message.Offer)
 	case message.Invitation != nil:
@@ -75,7 +82,10 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 }
 
 // Gap says that recent messages to a server may not have arrived.
-func (s *Server) Gap(to ident.Incarnation) { s.router.Gap(to) }
+func (s *Server) Gap(to ident.Incarnation) {
+	s.router.Gap(to)
+	s.copies.Gap(to)
+}
 
 // Report passes an anchor's report to the call's owner.
 func (s *Server) Report(report media.Report) {

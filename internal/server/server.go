@@ -6,6 +6,7 @@
 //	callstore  is the one door to what is stored for each call
 //	holder     holds service addresses, and carries out owners' orders on them
 //	takeover   replaces a lost server, and drain empties this one; plan says who gets what
+//	standby    carries a lost server's audio until the takeover
 //	health     knows whether this server can send, write, serve its addresses and reach its ends
 //
 // All of it runs on one loop and reaches the world only through the ports in Config.
@@ -32,6 +33,7 @@ import (
 	"stayline/internal/server/owner"
 	"stayline/internal/server/part"
 	"stayline/internal/server/router"
+	"stayline/internal/server/standby"
 	"stayline/internal/server/takeover"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
@@ -53,6 +55,8 @@ type Server struct {
 	links     *health.Links
 	serving   *health.Serving
 	takeover  *takeover.Takeover
+	copies    *standby.Holder
+	keeper    *standby.Keeper
 	addresses *holder.Addresses
 	mover     *holder.Mover
 	invites   *holder.Invitations
@@ -103,6 +107,7 @@ func New(cfg Config, view *cluster.View) *Server {
 		s.removals.Check()
 		s.serving.Check()
 		s.entry.Publish()
+		s.copies.Check()
 	})
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
 	return s
@@ -127,11 +132,13 @@ func (s *Server) wire(cfg Config) {
 		effects.AskDelivery = func(to ident.Incarnation, question peer.Delivery) { s.tell(to, peer.Message{AskDelivery: &question}) }
 	}
 	s.takeover = takeover.New(env, effects)
+	s.keeper = standby.NewKeeper(env, cfg.Addresses, cfg.Relay)
+	s.copies = standby.NewHolder(standby.HolderConfig{Env: env, Relay: cfg.Relay, Enabled: !cfg.Move.Slow(), Leased: s.outages.Leased, Quiet: s.takeover.IsQuiet})
 	s.addresses = holder.NewAddresses(holder.AddressesConfig{
-		Env: env, Own: cfg.Own, Move: cfg.Move, Service: service, Takeover: s.takeover, Undelivered: cfg.Undelivered,
+		Env: env, Own: cfg.Own, Move: cfg.Move, Service: copiedService{service, s}, Takeover: s.takeover, Undelivered: cfg.Undelivered,
 		AbsentUntil: func() time.Time { return s.absence.Until() },
 	})
-	s.mover = holder.NewMover(s.addresses, cfg.Connections)
+	s.mover = holder.NewMover(s.addresses, copiedConnections{cfg.Connections, s})
 	s.invites = holder.NewInvitations(s.mover, cfg.Network)
 	if cfg.Received == nil {
 		cfg.Received = func() uint64 { return 0 }
@@ -164,7 +171,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	responses := holder.NewResponses()
 	s.orders = holder.NewOrders(holder.OrdersConfig{
-		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnFarInvite: s.reach.NoteFarEnd, OnFull: s.serving.NoteFailure,
+		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: copiedRelay{cfg.Relay, s.copies}, OnFarInvite: s.reach.NoteFarEnd, OnFull: s.serving.NoteFailure,
 		OnInvite: func(id ident.CallID, flow sip.Flow) {
 			s.reach.NoteInvite(id, flow)
 			s.serving.NoteInvite(flow.Local.Addr())
@@ -173,7 +180,7 @@ func (s *Server) wire(cfg Config) {
 			cfg.SendSIP(responses.Settle(packet, env.Now()))
 			s.edge.NoteSent(packet)
 		},
-		Tell: func(owner ident.Incarnation, message peer.ToOwner) { s.router.Tell(owner, message) },
+		Tell: s.answerOwner,
 	})
 	s.router = router.New(router.Config{
 		Env: env, Routes: s.routes, Store: calls, Outages: s.outages, Reply: s.orders.Reply, RemoveAnchor: s.orders.RemoveAnchor,
@@ -183,7 +190,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.owner = owner.New(owner.Config{
 		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
-		Routes: s.routes, Router: s.router, Takeover: s.takeover, AskReplacement: cfg.AskReplacement,
+		Routes: s.routes, Router: s.router, Takeover: s.takeover, Copies: s.copies, AskReplacement: cfg.AskReplacement,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
 		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{cfg.Office, calls, cfg.Seal}.serve,
 	})
@@ -234,6 +241,7 @@ func (s *Server) reconcile() {
 	s.takeover.Sweep()
 	s.addresses.Hold()
 	s.orders.RetryParked()
+	s.copies.Reconcile()
 }
 
 // sendHome gives inherited addresses back, unless a takeover is under way.

@@ -54,8 +54,9 @@ func TestOwnerThatSavedAfterItsHeirsOutageIsNotTakenToHaveStoppedInThat(t *testi
 }
 
 // The target's holder passes its first 200 to the dead owner. Its next view has that owner removed already.
+// With standbys it would be an heir, without which the owner is never removed.
 func TestMessageToALostOwnerIsRepeatedByAServerThatNeverSawTheFence(t *testing.T) {
-	tell(t, func(s *stage) {
+	tellIn(t, Plan{NoStandbys: true}, func(s *stage) {
 		w := s.world
 		customer, transferor := s.call(s.bob, alice, s.alice)
 		transferor.Refer(carol, nil)

@@ -174,6 +174,9 @@ func (f *faults) strike(fault Fault, n *node) {
 	w := f.world
 	w.note("FAULT %s for %v at %s", fault.Kind, fault.For, n.name)
 	f.times, f.lastAt = append(f.times, w.now), w.now
+	if w.plan.HangFor > 0 {
+		f.hangStore(w.plan.HangFor)
+	}
 	victims := []*node{n}
 	switch fault.Kind {
 	case Election, MemberChange:

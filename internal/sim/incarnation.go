@@ -70,6 +70,7 @@ type incarnation struct {
 	links       map[ident.Incarnation]*link
 	connections map[sip.Flow]*connection
 	succession  cluster.Succession
+	loans                     // loans.go
 	readAt      time.Time     // No two messages are read at one time.
 	lastSeenAt  time.Duration // When the judge last found it alive and not fenced.
 	lookups     int           // Of phones.
@@ -90,7 +91,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		holder: lease.NewHolderCore(self.Incarnation, lease.Run(w.rand.Uint64()|1), w.plan.Lease),
 		held:   map[netip.Addr]bool{}, links: map[ident.Incarnation]*link{}, connections: map[sip.Flow]*connection{},
 	}
-	w.incarnations[self.Incarnation] = in
+	w.incarnations[self.Incarnation], in.loans = in, loans{map[netip.Addr]clock.Boot{}, map[netip.Addr]lease.Verdict{}}
 	in.relay, in.askedAhead, in.holder.Patience = newRelay(in), map[netip.Addr]time.Duration{}, w.plan.Move.Patience()
 	log := slog.New(logHandler{w, in.String()})
 	in.ledger = in.ledgerSession()
@@ -107,7 +108,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: cmp.Or(w.plan.MaxCalls, 100), Lease: w.plan.Lease, SteadyAfter: steadyAfter,
 		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Ledger: book, Directory: w.directory,
 		Guard: guard, Relay: in.relay, Addresses: in, Network: in, Move: w.plan.Move, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
-		Office: in, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
+		Office: in, Seal: in.seal, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.stalled = true; in.holder.AskReplacement(n.boot()) },
 		Hearing:        in.relay.hearing, Silence: in.relay.silence,
 		SamplePhones: func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
@@ -196,6 +197,8 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 	case lease.Reported:
 		given := in.node.boot()
 		in.loop.Hurry(func() { in.server.Reported(verdict.Aged(in.node.boot().Sub(given))) })
+	case lease.Lent, lease.LoanOver, lease.StandbysKnown:
+		in.noteLoan(verdict)
 	case lease.Quiet:
 		in.world.judge.calledQuiet(verdict.Incarnation)
 		in.actOn(in.succession.Quiet(verdict.Incarnation))
@@ -230,6 +233,7 @@ func (in *incarnation) Expect(ip netip.Addr) {
 func (in *incarnation) Hold(address cluster.Address) {
 	if in.view.Reachable(address.IP) {
 		in.held[address.IP] = true
+		delete(in.standingUntil, address.IP)
 		in.world.judge.extended(in)
 		in.announce(address.IP)
 	}

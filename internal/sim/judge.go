@@ -105,8 +105,8 @@ func (j *judge) extended(in *incarnation) {
 	j.acted(in)
 	for _, n := range w.nodes {
 		if other := n.current; other != nil && other != in && other.open() {
-			for ip := range in.held {
-				if other.held[ip] {
+			for _, ip := range in.relayed() {
+				if other.relays(ip) {
 					w.fail("%v and %v both serve an address", in, other)
 				}
 			}

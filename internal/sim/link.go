@@ -18,7 +18,8 @@ type link struct {
 
 func (in *incarnation) sendPeer(to ident.Incarnation, message peer.Message) {
 	data := codec.Encode(message)
-	in.act(message.Lamps == nil && (message.ToOwner == nil || message.ToOwner.Report == nil), func() {
+	copying := message.Copy != nil || message.Copied != nil || message.Withdraw != nil // It goes on without calls, too.
+	in.act(!copying && message.Lamps == nil && (message.ToOwner == nil || message.ToOwner.Report == nil), func() {
 		receiver := in.world.incarnations[to]
 		if receiver == nil || !in.open() {
 			return

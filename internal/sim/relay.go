@@ -99,7 +99,7 @@ func (r *relay) Install(spec media.Spec) error {
 	r.in.act(true, func() {})
 	a := r.anchors[spec.Anchor]
 	switch {
-	case !r.in.held[spec.Anchor.Addr()]:
+	case !r.in.held[spec.Anchor.Addr()] && r.in.standingUntil[spec.Anchor.Addr()] == 0:
 		return media.ErrNotHeld
 	case a == nil:
 		a = &anchor{reportAt: r.in.world.now + media.ReportEvery}
@@ -141,6 +141,9 @@ func (r *relay) listen() {
 	for _, at := range slices.SortedFunc(maps.Keys(r.anchors), netip.AddrPort.Compare) {
 		a := r.anchors[at]
 		sending := r.hear(a)
+		if !r.in.held[at.Addr()] { // A standby reports nothing.
+			continue
+		}
 		// The relay's sweep notices a stop anywhere between the two bounds.
 		stopped := a.flowing && now-a.heardAt >= media.StoppedAfter+time.Duration(at.Port()/2%5)*listenEvery
 		if r.attend(a, sending) || now >= a.reportAt || sending && !a.greeted || stopped {
@@ -179,7 +182,7 @@ func (r *relay) hear(a *anchor) bool {
 // canSave reports whether the way from the anchor to the store is open.
 func (r *relay) canSave(a *anchor) bool {
 	w := r.in.world
-	return r.in.serving() && w.incarnations[a.Owner].serving() && w.store.hasMajority()
+	return r.in.serving() && r.in.held[a.Anchor.Addr()] && w.incarnations[a.Owner].serving() && w.store.hasMajority()
 }
 
 // countFirst counts the first packet after a time without any, unless its way closes before a write can have been made.
@@ -211,7 +214,7 @@ func (in *incarnation) serving() bool {
 
 // forwarding returns the anchor if its holder would pass a packet on now.
 func (in *incarnation) forwarding(at netip.AddrPort) *anchor {
-	if in == nil || !in.renewer.running() || !in.open() {
+	if in == nil || !in.renewer.running() || !in.open() || !in.relays(at.Addr()) {
 		return nil
 	}
 	return in.relay.anchors[at]
@@ -224,10 +227,10 @@ func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 	if near == nil || near.Holds || near.Remote.Addr() != source.Addr() && (near.Remote.IsValid() || near.SignalIP != source.Addr()) {
 		return netip.AddrPort{}
 	}
-	exit := w.incarnations[entry.relay.view.Addresses[near.Peer.Addr()].Holder]
+	exit := w.incarnations[entry.relayer(near.Peer.Addr())]
 	far := exit.forwarding(near.Peer)
 	if far == nil || !entry.node.reaches(exit.node) || entry.node.noAudioTo[exit.node] != 0 || exit.relay.view.Fenced(entry.self.Incarnation) ||
-		far.Peer != at && far.PeerOnward != at || far.Call != near.Call || far.Mute || far.Music.On || far.prompting(w.now) || near.Epoch < far.Epoch && !far.Planned {
+		far.Peer != at && far.PeerOnward != at || far.Call != near.Call || far.Mute || far.Music.On || far.prompting(w.now) || near.Epoch < far.Epoch && !far.Planned && !far.Unclaimed {
 		return netip.AddrPort{}
 	}
 	if far.Unsaved && exit.relay.view.Fenced(far.Owner) {

@@ -35,6 +35,10 @@ type Plan struct {
 	SiteRTT time.Duration
 	// Routed gives each site a segment of its own, which its addresses cannot leave.
 	Routed bool
+	// NoStandbys leaves all audio to the fence in the store, as the engine with a socket for each port does.
+	NoStandbys bool
+	// HangFor is how long the store takes to answer again after each fault.
+	HangFor time.Duration
 	// Rough adds loss, duplicates, long delays, late commits and clocks that run at different rates.
 	Rough bool
 	// Connected puts half the phones on TCP.
@@ -71,6 +75,8 @@ type Outcome struct {
 	Steps int
 	// Takeovers counts the claims of a fenced server's calls.
 	Takeovers int
+	// StandIns counts the addresses that a standby began to relay.
+	StandIns int
 	// Told counts the stories that reached their end. The others lost a call that was not yet saved, or a transfer.
 	Told  int
 	Bills Bills

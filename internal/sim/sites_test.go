@@ -22,9 +22,9 @@ func acrossSites(t *testing.T, story func(s *stage, a, b *end, east, west []*nod
 	})
 }
 
-func (s *stage) eachAddressMovedAtMost(times int) {
+func (s *stage) eachAddressMovedAtMostOnce() {
 	for _, address := range s.world.store.view.Addresses {
-		if moves := int(address.Epoch) - 1; moves > times {
+		if moves := int(address.Epoch) - 1; moves > 1 {
 			s.broken("%v has moved %d times", address.IP, moves)
 		}
 	}
@@ -63,7 +63,7 @@ func TestALinkBetweenSitesThatFlapsCostsOneDecision(t *testing.T) {
 			}
 			s.talkFor(15*time.Second, time.Second, a, b)
 		}
-		s.eachAddressMovedAtMost(1)
+		s.eachAddressMovedAtMostOnce()
 		s.pause(40 * time.Second)
 		s.recovers()
 	})
@@ -73,7 +73,7 @@ func TestASiteWithoutItsUplinkGivesItsAddressesToTheOther(t *testing.T) {
 	acrossSites(t, func(s *stage, a, b *end, east, _ []*node) {
 		s.world.faults.unheard, s.world.faults.unhearing = east, east
 		s.talkFor(10*time.Second, 5*time.Second, a, b)
-		s.eachAddressMovedAtMost(1)
+		s.eachAddressMovedAtMostOnce()
 		s.world.faults.unheard, s.world.faults.unhearing = nil, nil
 	})
 }
@@ -84,7 +84,7 @@ func TestALostSitesAddressesMoveOnceAndReturn(t *testing.T) {
 			s.world.faults.strike(Fault{Kind: Crash, For: 4 * time.Second}, n)
 		}
 		s.talkFor(3*time.Second, time.Second, a, b)
-		s.eachAddressMovedAtMost(1)
+		s.eachAddressMovedAtMostOnce()
 		s.recovers()
 	})
 }

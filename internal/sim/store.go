@@ -60,7 +60,7 @@ func (r *replicas) serves(client *node) bool {
 }
 
 func (r *replicas) elect() {
-	r.stalled = r.world.now + r.world.between(20*time.Millisecond, 300*time.Millisecond)
+	r.stalled = max(r.stalled, r.world.now+r.world.between(20*time.Millisecond, 300*time.Millisecond))
 	if r.world.mishap(0.5) {
 		r.ledgerStalled = r.stalled + r.world.between(0, 300*time.Millisecond)
 	}

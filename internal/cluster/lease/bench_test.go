@@ -26,6 +26,8 @@ type bench struct {
 	travelling map[clock.Boot][]func()
 	// cut says whether packets from one machine to another are lost.
 	cut func(from, to int) bool
+	// storeHangs keeps fences from being written.
+	storeHangs bool
 }
 
 // about is a verdict without its details.
@@ -43,6 +45,7 @@ type machine struct {
 	inbox   []func()
 
 	until     clock.Boot
+	lentUntil clock.Boot           // The end of its loan of the bench's one address.
 	verdicts  map[about]clock.Boot // When each first came.
 	silent    map[ident.NodeName]clock.Boot
 	installed uint64
@@ -156,10 +159,14 @@ func (m *machine) held(effects HolderEffects) {
 			m.verdicts[about{v.Kind, v.Incarnation}] = m.now
 		}
 		m.unheard = max(m.unheard, v.Unheard)
-		if v.Kind == Reported && !slices.Contains(m.fences, v.Incarnation) {
+		if v.Kind == Lent && v.Standby.Server == m.holder.self {
+			m.lentUntil = v.At
+		}
+		if v.Kind == Reported && !m.storeHangs && !slices.Contains(m.fences, v.Incarnation) {
 			m.fences = append(m.fences, v.Incarnation)
 		}
 	}
+	m.checkLoans()
 	for _, other := range m.machines {
 		if m.verdicts[about{Quiet, other.holder.self}] != 0 && other.until > m.now {
 			m.t.Fatalf("%s is called quiet %v before its deadline", other.name(), other.until.Sub(m.now))

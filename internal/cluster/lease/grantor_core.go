@@ -62,6 +62,10 @@ type grant struct {
 	length         time.Duration // Of the last grant.
 	heardAt        clock.Boot    // When the last renewal came; a surrender is none.
 	heldAt         clock.Boot    // When the last came that said Holding.
+
+	standbys     cluster.Standbys
+	loans        []loan     // grantor_loans.go
+	assumedLoans clock.Boot // The end of any that an earlier run may have made.
 }
 
 // NewGrantorCore returns a grantor whose earlier runs all ended before now.
@@ -82,16 +86,19 @@ func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects
 			g = &grant{excusedUntil: now.Add(firstRenewal)}
 			if c.view == nil { // An earlier run cannot have known an incarnation that joined after the first view.
 				g.assumed = c.started.Add(longestOf(server))
+				if view.Standbys[server.Incarnation].Rev != 0 {
+					g.assumedLoans = c.started.Add(LongestLoan)
+				}
 			}
 		}
-		g.server = server
+		g.server, g.standbys = server, view.Standbys[server.Incarnation]
 		c.grants = append(c.grants, g)
 	}
 	if c.view == nil || view.Members.Version != c.view.Members.Version {
 		// Majorities of lists two versions apart need not meet, so the next change must outwait these grants.
 		c.installAt = now
 		for _, g := range c.grants {
-			c.installAt = max(c.installAt, g.end())
+			c.installAt = max(c.installAt, g.end(), g.lentUntil())
 		}
 	}
 	c.view = view
@@ -116,7 +123,7 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 			return GrantorEffects{}
 		}
 		g.hear(now, from, r)
-		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version {
+		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version && now >= g.lentUntil() {
 			granted = min(r.Lease, longestOf(g.server))
 			g.until = max(g.until, now.Add(granted))
 			if granted != g.length {
@@ -144,9 +151,10 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 	c.deadline = c.installAt
 	var found Findings
 	for _, g := range c.grants {
+		lapsed := len(found.Lapsed)
 		switch inc := g.server.Incarnation; {
 		case g.server.Fenced:
-			if c.reached(now, g.end()) {
+			if c.reached(now, g.quietAt()) {
 				found.Quiet = append(found.Quiet, inc)
 			}
 		case g.last.Surrendered:
@@ -162,6 +170,7 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 				found.Silent = append(found.Silent, inc)
 			}
 		}
+		found.Loans = append(found.Loans, c.lend(now, g, g.server.Fenced || len(found.Lapsed) > lapsed)...)
 	}
 	if !found.equal(c.findings) {
 		c.publish(now, found, &effects)
@@ -216,6 +225,7 @@ func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addre
 		Version:  c.view.Members.Version,
 		Fenced:   c.view.Fenced(r.Incarnation),
 		Findings: c.findings, Unheard: unheard,
+		LoansLeft: c.loansLeft(now), Standbys: c.standbysOf(now, r.Incarnation),
 	}}
 }
 
@@ -256,7 +266,7 @@ func (g *grant) suspectAt(from clock.Boot) clock.Boot {
 
 func (f Findings) equal(other Findings) bool {
 	return slices.Equal(f.Lapsed, other.Lapsed) && slices.Equal(f.Asking, other.Asking) && slices.Equal(f.Quiet, other.Quiet) &&
-		slices.Equal(f.Silent, other.Silent)
+		slices.Equal(f.Silent, other.Silent) && slices.Equal(f.Loans, other.Loans)
 }
 
 // longestOf is the most that the server is ever granted.

@@ -46,7 +46,8 @@ type HolderCore struct {
 
 	askedAt clock.Boot // Zero if never.
 
-	others // holder_verdicts.go
+	others  // holder_verdicts.go
+	lending // holder_loans.go
 }
 
 // grantorState is what a holder knows of one grantor under one version of the member list.
@@ -180,6 +181,8 @@ func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
 		}
 	}
 	if c.state != Fenced {
+		c.judgeLoans(now, effects)
+		c.judgeStandbys(effects)
 		c.judge(now, effects)
 	}
 }
@@ -198,7 +201,7 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 	r := Renewal{
 		Incarnation: c.self, HolderRun: c.run, Sent: now, Version: c.view.Members.Version,
 		Base: c.length.base(), Lease: c.Lease(now), Patience: c.Patience,
-		Holding: c.holding(), Asking: c.askedWithin(now, AskFor),
+		Holding: c.holding(), Asking: c.askedWithin(now, AskFor), StandingIn: c.standingIn(),
 	}
 	if !c.deafTo(now, g) {
 		r.GrantorRun = g.last.GrantorRun

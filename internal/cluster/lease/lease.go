@@ -6,7 +6,8 @@
 //
 // Anyone's view may be stale. A grantor that has not seen a fence goes on granting, but does not call the
 // incarnation quiet; a holder that has not seen its own fence goes on acting, but only until its deadline.
-// Only the verdict Quiet bears on safety. A wrong Reported costs a needless takeover and nothing else.
+// Only the verdicts Quiet, Lent and StandbysKnown bear on safety.
+// A wrong Reported costs a needless takeover and nothing else.
 package lease
 
 import (
@@ -15,6 +16,8 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/store"
 )
 
 // The lengths of a lease.
@@ -62,6 +65,8 @@ type Renewal struct {
 	Excused bool `cbor:"11,keyasint,omitempty"`
 	// Patience puts off a report until that long after the last renewal that said Holding. It lengthens no grant.
 	Patience time.Duration `cbor:"200,keyasint,omitempty" level:"1"`
+	// StandingIn lists the servers of which it has an address on loan.
+	StandingIn []ident.Incarnation `cbor:"180,keyasint,omitzero" level:"2"`
 }
 
 // Status goes from a grantor to one holder: in answer to each renewal, and unasked when Findings change.
@@ -77,6 +82,10 @@ type Status struct {
 	Findings   Findings       `cbor:"9,keyasint"`
 	// Unheard is the time since the last renewal of each lapsed incarnation that has sent one.
 	Unheard map[ident.Incarnation]time.Duration `cbor:"10,keyasint,omitempty"`
+	// LoansLeft has the time for which each of the Loans still runs.
+	LoansLeft []time.Duration `cbor:"180,keyasint,omitzero" level:"2"`
+	// Standbys is the revision of the holder's, as the grantor has them.
+	Standbys store.Revision `cbor:"181,keyasint,omitzero" level:"2"`
 }
 
 // Findings are what one grantor holds against incarnations at one moment. Each list is sorted.
@@ -88,6 +97,14 @@ type Findings struct {
 	Quiet []ident.Incarnation `cbor:"3,keyasint,omitempty"`
 	// Silent have not lapsed, but have been unheard for half their lease.
 	Silent []ident.Incarnation `cbor:"4,keyasint,omitempty"`
+	// Loans are sorted by their servers alone.
+	Loans []LoanID `cbor:"180,keyasint,omitzero" level:"2"`
+}
+
+// LoanID names the standby to which a grantor has lent an address.
+type LoanID struct {
+	Of   ident.Incarnation `cbor:"180,keyasint,omitzero" level:"2"`
+	Copy cluster.CopyID    `cbor:"181,keyasint,omitzero" level:"2"`
 }
 
 // Addressed is a message and its destination.
@@ -99,7 +116,7 @@ type Addressed[M Renewal | Status] struct {
 // Kind is what a verdict says.
 type Kind uint8
 
-// The first four kinds are about the holder's own incarnation, the last three about another.
+// The first four kinds and the last are about the holder's own incarnation, and the rest about another.
 const (
 	// Granted is the first lease.
 	Granted Kind = iota + 1
@@ -118,10 +135,17 @@ const (
 	// Quiet says that the incarnation is fenced and can act no more, so its work may be taken. It comes
 	// once for each fenced incarnation in the view, and only after SetView has shown the fence.
 	Quiet
+	// Lent says that a majority has lent one of the incarnation's addresses to a standby. The standby itself is told
+	// again whenever the loan has grown. It comes before the Reported or Quiet of the same moment.
+	Lent
+	// LoanOver follows Lent.
+	LoanOver
+	// StandbysKnown says that a majority has the holder's Standbys of that revision, so that no other can get a loan.
+	StandbysKnown
 )
 
 func (k Kind) String() string {
-	return [...]string{"none", "granted", "suspended", "resumed", "fenced", "suspected", "reported", "quiet"}[k]
+	return [...]string{"none", "granted", "suspended", "resumed", "fenced", "suspected", "reported", "quiet", "lent", "loan_over", "standbys_known"}[k]
 }
 
 // Verdict is a holder's conclusion about an incarnation.
@@ -134,7 +158,11 @@ type Verdict struct {
 	// Asked, with Reported, says that the report rests on the incarnation's own request to be replaced.
 	Asked bool
 	// At, with Suspended, is when the lease ran out. A freeze may lie before the verdict, or between it and its reader.
+	// With Lent, it is when the loan ends.
 	At clock.Boot
+	// Standby goes with Lent and LoanOver, and Rev with StandbysKnown.
+	Standby cluster.Standby
+	Rev     store.Revision
 }
 
 // Aged returns the verdict as it stands for a reader that it has had to wait for.

@@ -35,6 +35,10 @@ type Message struct {
 	AskDelivery *Delivery   `cbor:"30,keyasint,omitempty"`
 	Delivered   *Delivery   `cbor:"31,keyasint,omitempty"`
 	Invitation  *Invitation `cbor:"200,keyasint,omitempty" level:"1"`
+	Copy        *Copy       `cbor:"180,keyasint,omitzero" level:"2"`
+	Copied      *Copied     `cbor:"181,keyasint,omitzero" level:"2"`
+	// Withdraw names an anchor whose audio its owner is about to cut.
+	Withdraw *netip.AddrPort `cbor:"182,keyasint,omitzero" level:"2"`
 }
 
 // Invitation asks the receiver to draw an address that the sender will then hand over. With a Progress, it is the answer.

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/store"
 )
 
 // maxMessage has room for the view of a thousand servers. Both ends are the same program, so nothing has a version.
@@ -28,17 +29,27 @@ type setup struct {
 
 // orders are every later message. Each replaces the last.
 type orders struct {
-	Self    ident.Incarnation // A warden's.
-	Members cluster.Members
-	Servers []cluster.Server
-	Last    ident.Incarnation
+	Self     ident.Incarnation // A warden's.
+	Members  cluster.Members
+	Servers  []cluster.Server
+	Last     ident.Incarnation
+	Standbys []standbys
+}
+
+// standbys has the revision too.
+type standbys struct {
+	Recorded cluster.Standbys
+	Rev      store.Revision
 }
 
 // ordersFor encodes only what leases depend on, so that other changes of the view cost a child nothing.
 func ordersFor(self ident.Incarnation, view *cluster.View) []byte {
 	o := orders{Self: self, Members: view.Members, Last: view.Last}
 	for _, s := range view.SortedServers() {
-		o.Servers = append(o.Servers, cluster.Server{Incarnation: s.Incarnation, Name: s.Name, Fenced: s.Fenced, Lease: s.Lease})
+		o.Servers = append(o.Servers, cluster.Server{Incarnation: s.Incarnation, Name: s.Name, Fenced: s.Fenced, Lease: s.Lease, Heirs: s.Heirs})
+		if recorded, found := view.Standbys[s.Incarnation]; found {
+			o.Standbys = append(o.Standbys, standbys{recorded, recorded.Rev})
+		}
 	}
 	return codec.Encode(o)
 }
@@ -47,6 +58,11 @@ func (o orders) view() *cluster.View {
 	view := &cluster.View{Members: o.Members, Last: o.Last, Servers: make(map[ident.Incarnation]cluster.Server, len(o.Servers))}
 	for _, s := range o.Servers {
 		view.Servers[s.Incarnation] = s
+	}
+	view.Standbys = make(map[ident.Incarnation]cluster.Standbys, len(o.Standbys))
+	for _, s := range o.Standbys {
+		s.Recorded.Rev = s.Rev
+		view.Standbys[s.Recorded.Of] = s.Recorded
 	}
 	return view
 }

@@ -102,7 +102,7 @@ func (j *judge) judgeFaults() {
 		}
 		for phase, at := range map[string]time.Time{
 			"reported": takeover.ReportedAt, "fenced": takeover.FencedAt, "quiet": takeover.QuietAt,
-			"addresses": takeover.AddressesAt, "listed": takeover.ListedAt, "claimed": takeover.ClaimedAt,
+			"lent": takeover.LentAt, "addresses": takeover.AddressesAt, "listed": takeover.ListedAt, "claimed": takeover.ClaimedAt,
 		} {
 			if at.Unix() > 0 {
 				f.report.Phases[phase] = max(f.report.Phases[phase], millis(trace.At(at).Sub(f.At)))

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
@@ -16,6 +17,7 @@ type tenure struct {
 	expected time.Duration // Of the last Expect that followed.
 	released ident.Epoch   // That of the address at the Release.
 	heir     ident.Incarnation
+	until    clock.Boot // Of the loan, if it is held as a standby.
 }
 
 // SetView implements media.Relay.
@@ -65,7 +67,9 @@ func (r *Relay) Expect(ip netip.Addr) {
 }
 
 // Hold implements media.Relay.
-func (r *Relay) Hold(ip netip.Addr) error {
+func (r *Relay) Hold(ip netip.Addr) error { return r.hold(ip, 0) }
+
+func (r *Relay) hold(ip netip.Addr, until clock.Boot) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
@@ -76,6 +80,7 @@ func (r *Relay) Hold(ip netip.Addr) error {
 	case ip == r.config.Endpoint.Addr() && overlaps(r.config.Media, r.config.Endpoint.Port(), int(ident.PortCount)):
 		return fmt.Errorf("hold %s: the audio ports include those of the node's endpoint", ip)
 	case r.tenures[ip].held:
+		r.extend(ip, until)
 		return nil
 	}
 	if _, lingers := r.tenures[ip]; lingers {
@@ -87,9 +92,9 @@ func (r *Relay) Hold(ip netip.Addr) error {
 	if err := r.engine.Hold(ip); err != nil {
 		return fmt.Errorf("hold %s: %w", ip, err)
 	}
-	r.tenures[ip] = tenure{held: true, since: r.now()}
+	r.tenures[ip] = tenure{held: true, since: r.now(), until: until}
 	r.publishRoutes()
-	if r.view.Addresses[ip].Epoch > 1 {
+	if r.view.Addresses[ip].Epoch > 1 || until != 0 {
 		r.crew.brace()
 	}
 	for a := range r.anchors.On(ip) {

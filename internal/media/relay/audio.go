@@ -86,7 +86,8 @@ func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packe
 
 // outdates reports whether Audio was accepted under an epoch of the call that is over.
 func (a *anchor) outdates(e *link.Entry) bool {
-	return e.Call == a.orders.call && older(e.Epoch, a.orders.epoch, a.orders.planned)
+	// Until a reopened call is claimed, the epoch before is still its own.
+	return e.Call == a.orders.call && e.Epoch < a.orders.epoch && older(e.Epoch, a.orders.epoch, a.orders.planned || a.spec.Unclaimed)
 }
 
 // deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.

@@ -16,7 +16,7 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		switch {
 		case place == nil:
 			return true
-		case lot.waitsFor(e):
+		case lot.waitsFor(e), !w.mayRelay(place):
 			return false
 		case !place.held && !place.yields(w.now):
 			return w.keepWay(e, place) || w.passOn(e, place) || w.handBack(e, place)
@@ -132,5 +132,5 @@ func (w *worker) leftBehind(e *link.Entry) bool {
 		return false
 	}
 	from := w.routes.place(e.From.Addr())
-	return from != nil && older(e.FromEpoch, from.epoch, from.planned)
+	return from != nil && older(e.FromEpoch, from.epoch, from.planned || from.inherited)
 }

@@ -24,7 +24,7 @@ func (r *Relay) keepHouse(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case a := <-r.news:
-			if a.prompted++; a.prompted <= promptReports || a.isUrgent() {
+			if a.prompted++; (a.prompted <= promptReports || a.isUrgent()) && !r.onLoan(a) {
 				r.report(a)
 			}
 		case <-ticker.C:
@@ -38,8 +38,9 @@ func (r *Relay) sweep() {
 	r.chooseWitnesses()
 	for a := range r.anchors.All() {
 		a.prompted = 0
-		r.expire(a)
-		r.report(a)
+		if r.expire(a); !r.onLoan(a) {
+			r.report(a)
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

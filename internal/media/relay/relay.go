@@ -91,6 +91,7 @@ type Relay struct {
 	witnesses map[netip.Addr]witnesses
 	tenures   map[netip.Addr]tenure
 	lapsed    map[ident.Incarnation]bool     // See Await.
+	loans     map[netip.Addr]loan            // See Lend.
 	inherited map[netip.AddrPort]ident.Epoch // See passReserve.
 	anchors   engine.Table[anchor]
 	busy      busyPorts

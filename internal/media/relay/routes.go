@@ -20,17 +20,20 @@ type place struct {
 	planned bool
 	// confirmed says that the view names this server as the holder, so that epoch is this tenure's.
 	confirmed bool
+	// inherited says that its heir has yet to write itself in, and may still be relaying as a standby, under the epoch before.
+	inherited bool
 	handover  handover
 	witnesses [2]link.Peer
 }
 
 // routes is what packets need to know of the cluster. It is never changed once published.
 type routes struct {
-	self   ident.Incarnation
-	view   *cluster.View
-	places engine.ByIP[place]
-	own    ownPorts
-	made   time.Duration
+	self     ident.Incarnation
+	view     *cluster.View
+	places   engine.ByIP[place]
+	own      ownPorts
+	made     time.Duration
+	standsIn bool // Some address is held on loan.
 	// roundTrip is the longest to any server. permitTime is 0 where no permits are used.
 	roundTrip, permitTime time.Duration
 }
@@ -40,16 +43,14 @@ func (r *Relay) publishRoutes() {
 	before, now := cmp.Or(r.routes.Load(), &routes{}), r.now()
 	next.roundTrip, next.permitTime = time.Duration(r.prober.longest.Load()), r.permitTime()
 	for ip, address := range r.view.Addresses {
-		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(address.Holder)}
-		if r.lapsed[address.Holder] {
-			p.holder = link.Peer{}
-		}
+		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(r.relayer(address))}
+		p.inherited = address.From != 0
 		p.follow(before.place(ip), next, address, now)
 		places[ip] = p
 	}
 	for ip, t := range r.tenures {
 		places[ip] = cmp.Or(places[ip], &place{})
-		places[ip].tenure = t
+		places[ip].tenure, next.standsIn = t, next.standsIn || t.until != 0
 		if chosen, found := r.witnesses[ip]; found {
 			places[ip].witnesses = [2]link.Peer{next.peer(cmp.Or(t.heir, chosen[0])), next.peer(chosen[1])}
 		}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/priority"
 	"stayline/internal/media/engine"
 	"stayline/internal/media/link"
@@ -36,11 +37,13 @@ type worker struct {
 	now     time.Duration
 	changes uint64
 	routes  *routes
-	out     engine.Packet
-	copyTo  netip.AddrPort // Where out goes as well, if anywhere.
-	inward  link.Entry     // What out is to another anchor, if it has Data.
-	sent    int
-	touched byte // Keeps warm's reads from being compiled away.
+	// lentUntil is the first end of a loan under which the senders hold a packet; 0 if they hold none.
+	lentUntil clock.Boot
+	out       engine.Packet
+	copyTo    netip.AddrPort // Where out goes as well, if anywhere.
+	inward    link.Entry     // What out is to another anchor, if it has Data.
+	sent      int
+	touched   byte // Keeps warm's reads from being compiled away.
 	// What the packet in hand becomes when it is decrypted or made, and when it is encrypted.
 	plain, sealed [engine.MaxPayload]byte
 	note          [64]byte // For what goes to or from a witness.
@@ -54,7 +57,7 @@ func newWorker(r *Relay) *worker {
 
 // maySend also refuses after a freeze in mid-pass, even if the lease has been renewed since.
 func (w *worker) maySend() bool {
-	return w.relay.now()-w.flushed < staleAfter && w.relay.config.Gate.Open()
+	return w.relay.now()-w.flushed < staleAfter && w.relay.config.Gate.Open() && (w.lentUntil == 0 || clock.BootNow() < w.lentUntil)
 }
 
 func (w *worker) begin() {
@@ -67,6 +70,10 @@ func (w *worker) begin() {
 
 // send hands w.out to the engine. If it is also for another anchor, it returns it as it arrives there.
 func (w *worker) send() (_ link.Entry, inward bool) {
+	if w.routes.standsIn && !w.mayRelay(w.routes.place(w.out.Local.Addr())) { // Music comes by no other check.
+		w.inward.Data = nil
+		return link.Entry{}, false
+	}
 	if w.sent++; w.out.Remote.IsValid() {
 		w.ends.Send(w.out)
 	}
@@ -83,6 +90,7 @@ func (w *worker) flush() {
 	w.servers.Flush()
 	w.ends.Flush()
 	w.flushes.Add(1)
+	w.lentUntil = 0
 }
 
 // finish ends a pass. If another is to follow soon, the bundles may wait for it.

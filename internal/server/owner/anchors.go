@@ -85,10 +85,11 @@ func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
 	return nil
 }
 
-// install leaves an anchor whose address is between holders to Repair.
+// install leaves an anchor whose address is between holders to Repair. If a standby may be relaying it meanwhile, the order
+// stays unanswered until then.
 func (o *Owner) install(c *hosted, a *anchor) {
 	address := o.View.Addresses[a.spec.Anchor.Addr()]
-	if !o.View.Live(address.Holder) || !o.View.Reachable(address.IP) {
+	if !o.View.Live(address.Holder) && len(o.View.Standbys[address.Holder].List) == 0 || !o.View.Reachable(address.IP) {
 		a.addressEpoch, a.ticket = 0, 0
 		return
 	}

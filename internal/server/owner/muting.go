@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 )
 
@@ -36,6 +37,28 @@ func (a *anchor) noteOrder(spec media.Spec) {
 	a.rebridging = a.rebridging || a.spec.Peer.IsValid() && a.spec.Peer != spec.Peer
 }
 
+// withdrawCopies comes before the save of a step that mutes an end. The standbys then drop the anchors that it changes
+// while the save is under way, and the end's message waits no longer for them.
+func (o *Owner) withdrawCopies(st step) {
+	mutes := func(spec media.Spec) bool {
+		a := st.call.anchorAt(spec.Anchor)
+		return a != nil && spec.Mute && !a.spec.Mute
+	}
+	if !slices.ContainsFunc(st.anchors, mutes) {
+		return
+	}
+	for _, spec := range st.anchors {
+		a, address := st.call.anchorAt(spec.Anchor), o.View.Addresses[spec.Anchor.Addr()]
+		switch {
+		case a == nil || !mutes(spec) && spec.Peer == a.spec.Peer || o.View.StandbysFor(address) == nil:
+		case address.Holder == o.Self:
+			o.Copies.Withdraw(spec.Anchor)
+		default:
+			o.SendPeer(address.Holder, peer.Message{Withdraw: &spec.Anchor})
+		}
+	}
+}
+
 func sameEnd(a, b media.Spec) bool { return a.Remote.IsValid() && a.Remote == b.Remote }
 
 // withFormer adds the anchors from which ends have just moved, muted, until that is confirmed. A removal has no answer.
@@ -59,7 +82,7 @@ func (o *Owner) tellMuted(c *hosted) {
 		if !a.unconfirmed {
 			continue
 		}
-		dry := o.Addresses.Holds(a.source.Addr())
+		dry := o.Addresses.Holds(a.source.Addr()) && !o.Copies.Unconfirmed(a.source)
 		if source := c.anchorAt(a.source); source != nil {
 			dry = !slices.ContainsFunc(c.anchors, func(other *anchor) bool {
 				return (other == source || sameEnd(other.spec, source.spec)) && (other.ticket != 0 || other.spec.Peer == a.spec.Anchor)

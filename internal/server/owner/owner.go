@@ -21,6 +21,7 @@ import (
 	"stayline/internal/server/holder"
 	"stayline/internal/server/part"
 	"stayline/internal/server/router"
+	"stayline/internal/server/standby"
 	"stayline/internal/server/takeover"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
@@ -49,6 +50,7 @@ type Config struct {
 	Routes    *router.Routes
 	Router    *router.Router
 	Takeover  *takeover.Takeover
+	Copies    *standby.Holder
 
 	Directory func() directory.Directory
 	Trunks    call.Trunks

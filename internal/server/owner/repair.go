@@ -151,7 +151,7 @@ func (o *Owner) moved(c *hosted, event call.Moved) {
 		if o.Takeover.AwaitList(event.IP, func() { o.moved(c, event) }) {
 			return
 		}
-		event.LastAlive, event.Back = lastAlive, o.Now()
+		event.LastAlive, event.Back, event.LentAt = lastAlive, o.Now(), o.Takeover.LentAt(event.IP)
 		event.RelayedUntil = o.relayedWithoutBreak(lastAlive, o.Takeover.RelayedUntil(event.IP))
 	}
 	c.moves = append(c.moves, event)

@@ -47,6 +47,7 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		c := st.call
 		c.busy, c.saveDue = true, false
 		c.saveSoon.Stop()
+		o.withdrawCopies(st)
 		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
 		writes[i].Owned.Audio, writes[i].Insist, writes[i].Txn = st.audio, c.emergency, st.effects.Txn
 	}

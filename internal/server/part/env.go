@@ -5,6 +5,7 @@ package part
 import (
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -33,6 +34,8 @@ type Env struct {
 	// View and Plan change together, in SetView.
 	View *cluster.View
 	Plan *plan.Plan
+	// Loans are those that run now.
+	Loans map[netip.Addr]Loan
 }
 
 // SetView replaces the view, and the plan that follows from it.

@@ -57,7 +57,9 @@ func New(view *cluster.View) *Plan {
 	dealt := 0
 	for _, address := range view.SortedAddresses() {
 		heir, goesHome := plan.Home(address)
-		switch staying := plan.staying(address.Holder); {
+		switch staying, standby := plan.staying(address.Holder), plan.standby(address); {
+		case standby != 0:
+			plan.heirs[address.IP] = standby
 		case !staying && goesHome:
 			plan.heirs[address.IP] = heir
 		case !staying:

@@ -34,7 +34,7 @@ func (a Accounts) RecordOutage(outage cluster.Outage) {
 func (a Accounts) Remove(server cluster.Server) {
 	a.Root.Submit(store.Txn{
 		If:    []store.Cond{{Key: server.Key(), Rev: server.Rev}},
-		Then:  []store.Op{{Key: server.Key(), Delete: true}},
+		Then:  []store.Op{{Key: server.Key(), Delete: true}, {Key: cluster.StandbysKey(server.Incarnation), Delete: true}},
 		Reads: []store.Query{{Key: cluster.TakeoverPrefix, Prefix: true, CountOnly: true}},
 	}, func(result store.Result) {
 		if result.OK && result.Pages[0].Count > keptAccounts {

@@ -45,7 +45,7 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	t.fenceLedger(inc)
 	// The server has no lease, so the ends' packets are better kept by its heirs while the fence is written.
 	for _, heir := range fence.Heirs {
-		if first && !verdict.Asked && heir.To == t.Self {
+		if first && !verdict.Asked && heir.To == t.Self && !t.mayBeLent(heir) {
 			t.do.Expect(heir.IP)
 		}
 	}
@@ -70,7 +70,7 @@ func (t *Takeover) fenceOf(inc ident.Incarnation) cluster.Server {
 	if report := t.reported[inc]; report.unheard > 0 {
 		server.HeardAt = report.at.Add(-report.unheard)
 	}
-	server.Heirs, server.Asked = t.planWithout(inc).Heirs(inc), t.reported[inc].asked
+	server.Heirs, server.Asked = t.withLoans(inc, t.planWithout(inc).Heirs(inc)), t.reported[inc].asked
 	return server
 }
 

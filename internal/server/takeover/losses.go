@@ -46,6 +46,7 @@ func (t *Takeover) Quiet(inc ident.Incarnation) {
 	}
 	if l := t.lossOf(inc); !l.quiet {
 		l.quiet, l.account.QuietAt = true, t.Now()
+		t.noteLoans(l)
 		t.Reconcile()
 	}
 }

@@ -96,7 +96,7 @@ func (t *Takeover) inherit(l *loss, owned cluster.Owned) Bid {
 	l.inheriting[owned.ID] = true
 	adopted := call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt), Back: t.Now()}
 	if owned.LastAlive.IsZero() { // Otherwise it never ran the call, and an earlier loss counts.
-		adopted.RelayedUntil = l.relayedUntil
+		adopted.RelayedUntil, adopted.LentAt = l.relayedUntil, t.LentAt(owned.Summary.Addresses()...)
 	}
 	return Bid{Was: owned, Adopted: adopted, Done: func(won bool) {
 		if won && !owned.Summary.Ended {

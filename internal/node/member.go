@@ -17,7 +17,7 @@ import (
 	"stayline/internal/store/replica/voter"
 )
 
-// startMember starts the three things that a member is: a voter in both logs, a keeper of records and a grantor.
+// startMember starts the three things that a member is: a voter in both logs, a keeper of records and sound, and a grantor.
 func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop func(), err error) {
 	sinks, err := sink.Open(ctx, n.cfg.Records, n.store)
 	if err != nil {
@@ -32,8 +32,13 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	if err != nil {
 		return nil, err
 	}
+	sounds, err := n.startKeeper(ctx, ledger.Copy{State: state, Local: local})
+	if err != nil {
+		records.Close()
+		return nil, err
+	}
 	voter, err := member.Start(ctx, member.Config{
-		Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Ledger: local, Log: n.log,
+		Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: holdings{records, sounds}, Ledger: local, Log: n.log,
 		Seats:  member.SeatBook{Dir: n.cfg.SeatsDir(), Cluster: n.secret.ClusterID()},
 		Intact: provision.Intact(n.secret),
 		Serve: func(mux *http.ServeMux) {
@@ -43,6 +48,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	})
 	if err != nil {
 		records.Close()
+		sounds.Close()
 		return nil, err
 	}
 	n.member.Store(voter)
@@ -61,6 +67,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	})
 	return func() {
 		voter.Close()
+		sounds.Close()
 		records.Close()
 	}, nil
 }

@@ -30,9 +30,11 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/records/archive"
 	"stayline/internal/sip/marks"
+	soundsclient "stayline/internal/sounds/client"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	replicaclient "stayline/internal/store/replica/client"
+	"stayline/internal/voicemail/delivery"
 )
 
 // errLeft ends a node that has drained on request.
@@ -44,6 +46,8 @@ type node struct {
 	log          *slog.Logger
 	store        *etcd.Client
 	ledger       *replicaclient.Client
+	sounds       *soundsclient.Client
+	delivery     *delivery.Config // Nil unless the node is a member.
 	reserve      ledger.Reserve
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	provisioning *provision.Provisioning
@@ -122,6 +126,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	defer client.Close()
 	n.store, n.ledger = client, replicaclient.Dial(ctx, client)
 	defer n.ledger.Close()
+	n.sounds = n.dialSounds(ctx)
 	if err := n.refuseOldMembers(ctx); err != nil {
 		return err
 	}
@@ -176,6 +181,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	if _, err := ledger.AwaitOpen(ctx, n.ledger); err != nil {
 		return err
 	}
+	group.Go(func() error { return n.deliver(ctx) })
 	if n.shelf, err = marks.Listen(ctx, n.cfg.Endpoint, n.store.TLS(), n.log); err != nil {
 		return err
 	}
@@ -185,6 +191,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 			n.reserve.Watch(ctx, n.ledger)
 			return nil
 		})
+		group.Go(func() error { return n.relight(ctx) })
 		return n.serve(ctx)
 	}
 	<-ctx.Done()

@@ -32,7 +32,13 @@ func (in *incarnation) seal(id files.ID, done func(files.File, error)) {
 }
 
 func (w *world) sealed(id files.ID) (files.File, error) {
-	audio := files.Join(slices.DeleteFunc(slices.Clone(w.sounds.chunks), func(c media.Chunk) bool { return c.File != id.String() }))
+	var chunks []files.Chunk
+	for _, chunk := range w.sounds.chunks {
+		if chunk.File == id.String() {
+			chunks = append(chunks, files.ChunkOf(chunk))
+		}
+	}
+	audio := files.Join(chunks)
 	if len(audio) == 0 {
 		return files.File{}, files.ErrEmpty
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zaf/g711"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 )
 
@@ -20,14 +21,25 @@ const (
 	silence    = 0xff
 )
 
-// Fits reports whether a chunk lies within the longest recording.
-func Fits(c media.Chunk) bool { return c.Offset >= 0 && c.Offset <= MaxSamples-int64(len(c.Audio)) }
+// Chunk is a media.Chunk as it is stored.
+type Chunk struct {
+	Epoch  ident.Epoch       `cbor:"1,keyasint" level:"2"`
+	Holder ident.Incarnation `cbor:"2,keyasint" level:"2"`
+	Offset int64             `cbor:"3,keyasint" level:"2"`
+	Audio  []byte            `cbor:"4,keyasint" level:"2"`
+}
+
+// ChunkOf leaves out what is the same for all of a recording.
+func ChunkOf(c media.Chunk) Chunk { return Chunk{c.Epoch, c.Holder, c.Offset, c.Audio} }
+
+// Fits reports whether the chunk lies within the longest recording.
+func (c Chunk) Fits() bool { return c.Offset >= 0 && c.Offset <= MaxSamples-int64(len(c.Audio)) }
 
 // Join lays a recording's chunks, which may come in any order and more than once, into one run of samples.
 // Where they overlap, a later owner's or holder's counts.
-func Join(chunks []media.Chunk) []byte {
-	chunks = slices.DeleteFunc(slices.Clone(chunks), func(c media.Chunk) bool { return len(c.Audio) == 0 || !Fits(c) })
-	slices.SortFunc(chunks, func(a, b media.Chunk) int {
+func Join(chunks []Chunk) []byte {
+	chunks = slices.DeleteFunc(slices.Clone(chunks), func(c Chunk) bool { return len(c.Audio) == 0 || !c.Fits() })
+	slices.SortFunc(chunks, func(a, b Chunk) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Holder, b.Holder), cmp.Compare(a.Offset, b.Offset))
 	})
 	length := 0

@@ -1,5 +1,5 @@
 // Package sounds says how recorded sound is stored. The sound itself never passes through a log: it goes to a majority
-// of members, or to S3. The ledger's notes say only which of it is wanted.
+// of members, and from there to S3 if there is one. The ledger's notes say only which of it is wanted.
 //
 //	a call commits a draft ─► a recorder appends chunks ─► Seal makes a file ─► a note names the file, in place of the draft
 //
@@ -22,8 +22,12 @@ import (
 // MaxLength bounds one recording. Chunks past it are refused.
 const MaxLength = time.Hour
 
-// ErrEmpty says that no sound was recorded.
-var ErrEmpty = errors.New("nothing was recorded")
+var (
+	// ErrEmpty says that no sound was recorded.
+	ErrEmpty = errors.New("nothing was recorded")
+	// ErrMissing says that those who were asked have answered, and have no sound copy of a file.
+	ErrMissing = errors.New("the sound file is missing or damaged")
+)
 
 // ID names one recording.
 type ID struct {

@@ -44,6 +44,8 @@ func (n Node) mistakes() []mistake {
 	c.require(n.Rack == "" || nodeName.MatchString(n.Rack), "rack", "give a name of letters, digits, dots and dashes, such as r1")
 	c.members(n)
 	c.records(n)
+	c.sounds(n)
+	c.mail(n)
 	if n.Server {
 		c.addresses(n)
 		c.ports(n)

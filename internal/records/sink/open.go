@@ -3,8 +3,6 @@ package sink
 import (
 	"context"
 	"fmt"
-	"os"
-	"strings"
 
 	"stayline/internal/base/config"
 	"stayline/internal/records/archive"
@@ -24,11 +22,11 @@ func Open(ctx context.Context, settings config.Records, client store.Client) ([]
 		if kind.file == "" {
 			continue
 		}
-		text, err := os.ReadFile(kind.file)
+		secret, err := config.ReadSecret(kind.file)
 		if err != nil {
 			return nil, err
 		}
-		sink, err := kind.open(strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff")))
+		sink, err := kind.open(secret)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", kind.file, err)
 		}

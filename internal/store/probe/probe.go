@@ -1,5 +1,5 @@
-// Package probe carries requests to a member that do not go through Raft: comparisons of disks, and copies
-// and queries of call records. It is HTTP under mutual TLS, with bodies in the codec's format.
+// Package probe carries requests to a member that do not go through Raft: comparisons of disks, copies
+// and queries of call records, and sound files. It is HTTP under mutual TLS, with bodies in the codec's format.
 package probe
 
 import (
@@ -39,6 +39,13 @@ func NewClient(dialer *net.Dialer, config *tls.Config) *Client {
 	}}}
 }
 
+// Wide returns a client with connections of its own, of which it keeps and uses up to n for each member.
+func (c *Client) Wide(n int) *Client {
+	transport := c.http.Transport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = n, n
+	return &Client{http.Client{Transport: transport}}
+}
+
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
@@ -73,9 +80,14 @@ func (m Method[Request, Response]) Call(ctx context.Context, c *Client, member i
 
 // Serve makes mux answer the method.
 func (m Method[Request, Response]) Serve(mux *http.ServeMux, answer func(context.Context, Request) (Response, error)) {
+	m.ServeUpTo(mux, maxRequest, answer)
+}
+
+// ServeUpTo is Serve for requests of up to so many bytes.
+func (m Method[Request, Response]) ServeUpTo(mux *http.ServeMux, most int64, answer func(context.Context, Request) (Response, error)) {
 	mux.HandleFunc("POST "+string(m), func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, most))
 		if err == nil {
 			request, err = codec.Decode[Request](body)
 		}

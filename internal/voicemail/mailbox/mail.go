@@ -21,10 +21,13 @@ type Mail struct {
 func ReadMail(note notes.Note) *Mail { return decode[Mail](note.Value) }
 
 func (m Mail) key() string {
-	return fmt.Sprintf("%s%013d/%d/%s", MailPrefix, m.Due.UnixMilli(), m.Tries, m.Message)
+	return fmt.Sprintf("%s%013d/%d/%s", MailPrefix, millis(m.Due), m.Tries, m.Message)
 }
 
-func (m Mail) note() notes.Note { return notes.Note{Key: m.key(), Value: encode(&m)} }
+func (m Mail) note() notes.Note {
+	m.Due = time.UnixMilli(millis(m.Due))
+	return notes.Note{Key: m.key(), Value: encode(&m)}
+}
 
 // Remove fails if the mail has been replaced or removed since it was read.
 func (m Mail) Remove() notes.Txn {

@@ -35,8 +35,12 @@ func (b Box) Messages() string { return TenantsMessages(b.Tenant) + b.Extension 
 
 // Key stays the same for the message's life.
 func (m Message) Key() string {
-	return fmt.Sprintf("%s%013d-%s", m.Box.Messages(), m.At.UnixMilli(), m.File.ID)
+	return fmt.Sprintf("%s%013d-%s", m.Box.Messages(), millis(m.At), m.File.ID)
 }
+
+// millis rounds, because the codec gives a time back a fraction of a microsecond off. A time that is part of a key is
+// stored in whole milliseconds, so that it never lies where rounding could go either way.
+func millis(t time.Time) int64 { return t.Round(time.Millisecond).UnixMilli() }
 
 // Next asks for a folder's oldest message after the one with the given key, or for its oldest of all if that is empty.
 func (b Box) Next(folder Folder, after string) notes.Query {
@@ -63,12 +67,13 @@ func ReadMessage(note notes.Note) (Message, bool) {
 	if m == nil {
 		return Message{}, false
 	}
-	m.Box, m.Folder = box, Folder(note.Value[0])
+	m.Box, m.Folder, m.At = box, Folder(note.Value[0]), m.At.Round(time.Millisecond)
 	return *m, m.Key() == note.Key
 }
 
 func (m Message) note() notes.Note {
 	key, folder := m.Key(), m.Folder
+	m.At = time.UnixMilli(millis(m.At))
 	m.Box, m.Folder = Box{}, 0 // The key and the first byte have them.
 	return notes.Note{Key: key, Value: append([]byte{byte(folder)}, encode(&m)...)}
 }

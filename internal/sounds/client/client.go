@@ -1,0 +1,240 @@
+// Package client is any node's way to the sound that members keep. It writes to every member, and waits for a majority.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/media"
+	"stayline/internal/sounds"
+	"stayline/internal/store"
+	"stayline/internal/store/probe"
+)
+
+const (
+	// connections bounds the requests in flight to one member. More wait, for as long as their patience.
+	connections = 64
+	patience    = 5 * time.Second
+	// slowestRate, in bytes a second, adds to the patience for a file.
+	slowestRate = 1 << 20
+	// stragglerWait is how long a reader of chunks waits for the other members once a majority have answered, and differ.
+	stragglerWait = 2 * time.Second
+	askNextAfter  = 300 * time.Millisecond
+)
+
+// Config is what a Client needs.
+type Config struct {
+	Probe *probe.Client
+	// Members returns those that are listed, of which a write needs a majority.
+	Members func() []cluster.Member
+	// Alive reports whether a member has answered lately. It only decides who is asked first, and who is waited for.
+	Alive func(cluster.Member) bool
+}
+
+// Client implements sounds.Store.
+type Client struct {
+	Config
+	ctx context.Context
+}
+
+var _ sounds.Store = (*Client)(nil)
+
+// New returns a client whose requests end with ctx at the latest.
+func New(ctx context.Context, cfg Config) *Client {
+	cfg.Probe = cfg.Probe.Wide(connections)
+	context.AfterFunc(ctx, cfg.Probe.Close)
+	return &Client{cfg, ctx}
+}
+
+func patienceFor(file sounds.File) time.Duration {
+	return patience + time.Duration(file.Samples)*time.Second/slowestRate
+}
+
+type answer[A any] struct {
+	member cluster.Member
+	value  A
+	err    error
+}
+
+// ask sends a request in the background. The channel must have room for the answer.
+func ask[R, A any](ctx context.Context, c *Client, method probe.Method[R, A], member cluster.Member, wait time.Duration, request R, answers chan<- answer[A]) {
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		value, err := method.Call(ctx, c.Probe, member.Endpoint, request)
+		answers <- answer[A]{member, value, err}
+	}()
+}
+
+func noMajority(failures []error) error {
+	return errors.Join(append([]error{errors.New("no majority of members serves sound")}, failures...)...)
+}
+
+// write goes on after it has returned, so that the slower members get their copies too.
+func write[R any](ctx context.Context, c *Client, method probe.Method[R, Done], wait time.Duration, request R) error {
+	members := c.Members()
+	answers, needed := make(chan answer[Done], len(members)), store.Majority(len(members))
+	for _, member := range members {
+		ask(c.ctx, c, method, member, wait, request, answers)
+	}
+	var failures []error
+	for stored := 0; stored < needed; {
+		if len(members)-len(failures) < needed {
+			return noMajority(failures)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case a := <-answers:
+			if a.err != nil {
+				failures = append(failures, a.err)
+			} else {
+				stored++
+			}
+		}
+	}
+	return nil
+}
+
+// Put implements media.Files.
+func (c *Client) Put(ctx context.Context, chunk media.Chunk) error {
+	id, ok := sounds.ParseID(chunk.File)
+	if !ok || !sounds.ChunkOf(chunk).Fits() {
+		return fmt.Errorf("%q at %d is no part of a recording", chunk.File, chunk.Offset)
+	}
+	return write(ctx, c, AskAppend, patience, Appending{id, sounds.ChunkOf(chunk)})
+}
+
+// Read implements media.Files.
+func (c *Client) Read(ctx context.Context, _, name string) ([]byte, error) {
+	if file, ok := sounds.ParseName(name); ok {
+		return c.Load(ctx, file)
+	}
+	if id, ok := sounds.ParseID(name); ok {
+		return c.Join(ctx, id)
+	}
+	return nil, fmt.Errorf("%q names no recording", name)
+}
+
+// Seal implements sounds.Store.
+func (c *Client) Seal(ctx context.Context, id sounds.ID) (sounds.File, error) {
+	audio, err := c.Join(ctx, id)
+	if err != nil {
+		return sounds.File{}, err
+	}
+	file := sounds.NewFile(id, audio)
+	return file, c.Save(ctx, file, audio)
+}
+
+// Sealer implements sounds.Sealer.
+func (c *Client) Sealer(id sounds.ID, done func(sounds.File, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(c.ctx, media.StoreTime)
+		defer cancel()
+		done(c.Seal(ctx, id))
+	}()
+}
+
+// Save returns once a majority have the file on disk. Its draft must have been committed.
+func (c *Client) Save(ctx context.Context, file sounds.File, audio []byte) error {
+	return write(ctx, c, AskPut, patienceFor(file), Putting{file, audio})
+}
+
+// Join returns what has been recorded so far. Any majority has every chunk unless one of their disks was replaced
+// meanwhile, so it hears the other live members too unless that majority agree.
+func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waiting := slices.Clone(c.Members())
+	answers, needed := make(chan answer[Recorded], len(waiting)), store.Majority(len(waiting))
+	for _, member := range waiting {
+		ask(ctx, c, AskChunks, member, 4*patience, id, answers)
+	}
+	var chunks []sounds.Chunk
+	var counts []int
+	var failures []error
+	var enough <-chan time.Time
+	for len(waiting) > 0 {
+		select {
+		case <-enough:
+			waiting = nil
+		case a := <-answers:
+			if waiting = slices.DeleteFunc(waiting, func(m cluster.Member) bool { return m == a.member }); a.err != nil {
+				failures = append(failures, a.err)
+			} else {
+				chunks, counts = append(chunks, a.value.Chunks...), append(counts, len(a.value.Chunks))
+			}
+		}
+		if len(counts) < needed {
+			continue
+		}
+		if agreed := slices.Min(counts) == slices.Max(counts) && len(chunks) > 0; agreed || !slices.ContainsFunc(waiting, c.Alive) {
+			break
+		}
+		if enough == nil {
+			enough = time.After(stragglerWait)
+		}
+	}
+	if len(counts) < needed {
+		return nil, noMajority(failures)
+	}
+	if audio := sounds.Join(chunks); len(audio) > 0 {
+		return audio, ctx.Err()
+	}
+	return nil, sounds.ErrEmpty
+}
+
+// Load returns a file's contents, or sounds.ErrMissing if every member says that it has none.
+func (c *Client) Load(ctx context.Context, file sounds.File) ([]byte, error) {
+	return c.LoadFrom(ctx, c.Members(), file)
+}
+
+// LoadFrom is Load from some members. It asks one after another, the live ones first.
+func (c *Client) LoadFrom(ctx context.Context, members []cluster.Member, file sounds.File) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var live, silent []cluster.Member
+	for _, i := range rand.Perm(len(members)) {
+		if c.Alive(members[i]) {
+			live = append(live, members[i])
+		} else {
+			silent = append(silent, members[i])
+		}
+	}
+	members = slices.Concat(live, silent)
+	answers, failure := make(chan answer[Got], len(members)), sounds.ErrMissing
+	for asked, heard := 0, 0; heard < len(members); {
+		var impatient <-chan time.Time
+		if asked < len(members) {
+			ask(ctx, c, AskGet, members[asked], patienceFor(file), Getting{file}, answers)
+			asked, impatient = asked+1, time.After(askNextAfter)
+		}
+		select {
+		case <-impatient:
+		case a := <-answers:
+			if heard++; a.err != nil {
+				failure = a.err
+			} else if file.Is(a.value.Audio) {
+				return a.value.Audio, nil
+			}
+		}
+	}
+	return nil, failure
+}
+
+// Count returns how many of some members answer an inquiry within a second, and as wanted.
+func (c *Client) Count(ctx context.Context, members []cluster.Member, inquiry Inquiry, wanted func(Standing) bool) (count int) {
+	for _, standing := range AskStanding.Each(ctx, c.Probe, members, time.Second, inquiry) {
+		if wanted(standing) {
+			if count++; count == store.Majority(len(members)) {
+				break
+			}
+		}
+	}
+	return count
+}

@@ -1,0 +1,83 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"testing"
+
+	"stayline/internal/base/durable/durabletest"
+	"stayline/internal/base/nettest"
+	"stayline/internal/sounds"
+)
+
+var (
+	id    = sounds.ID{Call: "0123456789abcdef01234567"}
+	audio = bytes.Repeat([]byte(marker), syncEvery/2)
+	file  = sounds.NewFile(id, audio)
+)
+
+func open(t *testing.T, dir string, keepFree int64) *Folder {
+	f, err := Open(dir, keepFree)
+	nettest.Must(t, err)
+	return f
+}
+
+func TestFilesAndChunksReachTheDisk(t *testing.T) {
+	disk := durabletest.Mount(t)
+	if disk == nil {
+		return
+	}
+	f := open(t, disk.Path+"/sounds", 1)
+	nettest.Must(t, f.Put(t.Context(), file, audio))
+	disk.ExpectSynced(t, "a file")
+	nettest.Must(t, errors.Join(f.Append(t.Context(), id, sounds.Chunk{Audio: audio}), f.SyncChunks(func() bool { return true })))
+	disk.ExpectSynced(t, "a chunk")
+}
+
+func TestASpoiledChunkCostsNoOther(t *testing.T) {
+	f := open(t, t.TempDir(), 1)
+	add := func(offset int64) {
+		nettest.Must(t, f.Append(t.Context(), id, sounds.Chunk{Offset: offset, Audio: audio[:16]}))
+	}
+	add(0)
+	whole, err := os.ReadFile(f.chunksPath(id))
+	nettest.Must(t, err)
+	for at := range whole {
+		flipped := bytes.Clone(whole)
+		flipped[at] ^= 0x80
+		for _, spoiled := range [][]byte{whole[:at], flipped} {
+			nettest.Must(t, os.WriteFile(f.chunksPath(id), append(bytes.Clone(whole), spoiled...), 0o600))
+			add(16)
+			if chunks, err := f.Chunks(t.Context(), id); err != nil || !bytes.Equal(sounds.Join(chunks), audio[:32]) {
+				t.Fatalf("after damage at byte %d: %v, %v", at, chunks, err)
+			}
+		}
+	}
+}
+
+func TestAFullDiskTakesNothingAndStillServes(t *testing.T) {
+	dir := t.TempDir()
+	nettest.Must(t, open(t, dir, 1).Put(t.Context(), file, audio))
+	f := open(t, dir, math.MaxInt64/2)
+	room, err := f.Probe()
+	if room != 0 || err != nil || !errors.Is(f.Append(t.Context(), id, sounds.Chunk{}), ErrFull) || !errors.Is(f.Put(t.Context(), file, audio), ErrFull) {
+		t.Errorf("it has room for %d bytes: %v", room, err)
+	}
+	if got, err := f.Get(t.Context(), file); !bytes.Equal(got, audio) {
+		t.Error(err)
+	}
+}
+
+func TestARemovalThatWasDecidedEarlierSparesANewCopy(t *testing.T) {
+	f := open(t, t.TempDir(), 1)
+	nettest.Must(t, f.Put(t.Context(), file, audio))
+	listed := f.Files()[file.Name()]
+	nettest.Must(t, errors.Join(f.Put(t.Context(), file, audio), f.Remove(t.Context(), file, listed)))
+	_, err := f.Get(t.Context(), file)
+	nettest.Must(t, errors.Join(err, f.Remove(t.Context(), file, f.Files()[file.Name()])))
+	if count, size := open(t, f.dir, 1).Size(); count != 0 || size != 0 {
+		t.Errorf("%d files are left", count)
+	}
+}

@@ -1,0 +1,181 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"stayline/internal/base/chore"
+	"stayline/internal/base/trouble"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/sounds"
+	"stayline/internal/sounds/client"
+	"stayline/internal/sounds/disk"
+	"stayline/internal/store"
+)
+
+// The troubles of the store for sound.
+const (
+	diskUnfit   trouble.Kind = "sounds_disk"
+	behind      trouble.Kind = "sounds_behind"
+	lost        trouble.Kind = "sounds_lost"
+	bucketFails trouble.Kind = "sounds_s3"
+)
+
+const (
+	probeEvery = time.Second
+	// stallTime is how long a disk may take before it counts as hung.
+	stallTime = 2 * time.Second
+	// refuseAfter is how many rounds in a row must find no majority before new recordings are refused.
+	refuseAfter = 2
+)
+
+var errHung = errors.New("the disk for sound does not answer")
+
+// health is the outcome of the last probe of the disk.
+type health struct {
+	mu      sync.Mutex
+	probed  time.Time
+	probing time.Time // Zero between probes.
+	failure error
+}
+
+func (h *health) begin() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.probing = time.Now()
+}
+
+func (h *health) end(failure error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.probed, h.probing, h.failure = time.Now(), time.Time{}, failure
+}
+
+func (h *health) due() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Since(h.probed) >= probeEvery
+}
+
+// problem says why the member takes no new recording.
+func (h *health) problem() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case h.probed.IsZero() && h.failure == nil:
+		return errNotOpen
+	case !h.probing.IsZero() && time.Since(h.probing) > stallTime:
+		return errHung
+	}
+	return h.failure
+}
+
+// tendDisk opens the folder of the member's ledger, again if it has vanished, and probes it.
+func (k *Keeper) tendDisk(context.Context) (err error) {
+	founding, folder := k.founding(), k.open.Load()
+	if founding == "" || !k.health.due() {
+		return nil
+	}
+	k.health.begin()
+	if folder == nil || folder.founding != founding {
+		k.open.Store(nil)
+		folder = &opened{founding: founding}
+		if folder.Folder, err = disk.Open(filepath.Join(k.Dir, founding), k.KeepFree); err != nil {
+			k.health.end(err)
+			return err
+		}
+		k.open.Store(folder)
+	}
+	room, err := folder.Probe()
+	if errors.Is(err, fs.ErrNotExist) {
+		k.open.Store(nil)
+	}
+	if roomBytes.Set(float64(room)); err == nil && room == 0 {
+		k.health.end(disk.ErrFull)
+		return nil
+	}
+	k.health.end(err)
+	return err
+}
+
+// syncChunks leaves the disk to the logs for three quarters of the time, however many calls are recorded.
+func (k *Keeper) syncChunks(ctx context.Context) error {
+	folder := k.open.Load()
+	if folder == nil {
+		return nil
+	}
+	return folder.SyncChunks(chore.Share(ctx, 4))
+}
+
+// anyNamed reports whether the cluster has any sound at all.
+func (k *Keeper) anyNamed(ctx context.Context) (bool, error) {
+	page, err := ledger.Get(ctx, k.Ledger, &ledger.ListNotes{Prefix: sounds.FilePrefix, Limit: 1}) // Every level serves this one.
+	return len(page.Notes) > 0, err
+}
+
+// watcher shows how the member stands, and keeps sounds.UnavailableKey if it leads.
+type watcher struct {
+	*Keeper
+	short int // The rounds in a row without a majority.
+}
+
+func (w *watcher) round(ctx context.Context) error {
+	if w.founding() == "" {
+		return nil
+	}
+	noted, err := w.Copy.Find(ctx, notes.Named(sounds.UnavailableKey))
+	refusing := len(noted.Notes) > 0
+	if w.show(ctx, refusing); err != nil || !w.Leads() {
+		return err
+	}
+	members := w.Client.Members()
+	if w.short++; w.Client.Count(ctx, members, client.Inquiry{}, func(s client.Standing) bool { return s.Takes }) >= store.Majority(len(members)) {
+		w.short = 0
+	}
+	note := notes.Note{Key: sounds.UnavailableKey}
+	switch {
+	case w.short >= refuseAfter && !refusing:
+		w.Log.Warn("new messages are refused: no majority of members has a disk for sound that works and has room")
+		note.Value = []byte{1}
+	case w.short == 0 && refusing:
+		w.Log.Info("new messages are taken again")
+	default:
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	_, err = ledger.Notebook{Log: w.Ledger}.Commit(ctx, notes.Txn{Put: []notes.Note{note}}) // The next round undoes a late repeat.
+	return err
+}
+
+func (w *watcher) show(ctx context.Context, refusing bool) {
+	if unavailable.Set(0); refusing {
+		unavailable.Set(1)
+	}
+	if folder := w.open.Load(); folder != nil {
+		count, size := folder.Size()
+		files.Set(float64(count))
+		fileBytes.Set(float64(size))
+	}
+	missing, gone, overdue := w.standing.counts()
+	missingFiles.Set(float64(missing))
+	lostFiles.Set(float64(gone))
+	if used, _ := w.Copy.Find(ctx, notes.Named(sounds.ChangesKey)); len(used.Notes) == 0 {
+		return // A cluster without voicemail may well have a small disk.
+	}
+	if problem := w.health.problem(); problem != nil && !errors.Is(problem, errNotOpen) {
+		w.Troubles.Raise(diskUnfit, fmt.Sprintf("%s takes no new messages: %v", w.Dir, problem))
+	}
+	if overdue {
+		w.Troubles.Raise(behind, fmt.Sprintf("it has %d sound files still to copy from other members", missing))
+	}
+	if gone > 0 {
+		w.Troubles.Raise(lost, fmt.Sprintf("no live member has a sound copy of %d files; the log names them", gone))
+	}
+}

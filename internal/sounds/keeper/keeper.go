@@ -1,0 +1,176 @@
+// Package keeper is a member's part in storing sound. It serves its folder to the other nodes, and brings it in line
+// with the ledger's notes: it copies the files that it lacks or finds damaged, and deletes what nothing names.
+// The member that leads also moves files to S3, and says in the ledger whether new recordings can be taken.
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/base/chore"
+	"stayline/internal/base/level"
+	"stayline/internal/base/trouble"
+	"stayline/internal/cluster"
+	"stayline/internal/ledger"
+	"stayline/internal/sounds"
+	"stayline/internal/sounds/bucket"
+	"stayline/internal/sounds/client"
+	"stayline/internal/sounds/disk"
+	"stayline/internal/store"
+	"stayline/internal/store/replica"
+)
+
+const (
+	roundEvery     = 250 * time.Millisecond
+	ledgerPatience = 10 * time.Second
+	// closePatience bounds the wait for work that a hung disk holds.
+	closePatience = time.Second
+)
+
+// Config describes one member's keeper.
+type Config struct {
+	Self     cluster.Member
+	Dir      string
+	KeepFree int64          // In bytes; 0 for the default.
+	Bucket   *bucket.Bucket // Nil if there is none.
+	Client   *client.Client
+	Ledger   replica.Log
+	Copy     ledger.Copy
+	// Leads reports whether this member leads the store. Nothing is harmed if two think so.
+	Leads    func() bool
+	Troubles *trouble.Board
+	Log      *slog.Logger
+}
+
+// Keeper is safe for concurrent use.
+type Keeper struct {
+	Config
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	open     atomic.Pointer[opened]
+	health   health
+	standing standing
+	checks   checks
+}
+
+// opened is the folder of one ledger. Its files mean nothing to any other, which so neither uses nor deletes them.
+type opened struct {
+	*disk.Folder
+	founding string
+}
+
+var errNotOpen = errors.New("the member has not opened its folder of sound")
+
+// Start runs the keeper until ctx ends or Close is called. It does not wait for the disk.
+func Start(ctx context.Context, cfg Config) *Keeper {
+	k := &Keeper{Config: cfg}
+	ctx, k.cancel = context.WithCancel(ctx)
+	for _, task := range []chore.Chore{
+		{Name: "sounds_disk", Every: roundEvery, Do: k.tendDisk},
+		{Name: "sounds_sync", Every: roundEvery / 5, Do: k.syncChunks},
+		{Name: "sounds_chunks", Every: time.Second, Do: k.collectChunks},
+		{Name: "sounds_repair", Every: roundEvery, Do: (&repairer{Keeper: k}).round},
+		{Name: "sounds_check", Every: roundEvery, Do: k.check},
+		{Name: "sounds_watch", Every: time.Second, Do: (&watcher{Keeper: k}).round},
+		{Name: "sounds_s3", Every: roundEvery, Do: (&mover{Keeper: k}).round},
+	} {
+		k.tasks.Go(func() { task.Repeat(ctx, cfg.Log) })
+	}
+	return k
+}
+
+// Close stops the keeper's work.
+func (k *Keeper) Close() {
+	k.cancel()
+	stopped := make(chan struct{})
+	go func() {
+		k.tasks.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(closePatience):
+	}
+}
+
+// founding is empty while the member's ledger cannot hold notes about sound.
+func (k *Keeper) founding() (name string) {
+	_ = k.Copy.Look(func(s *ledger.State) { // One that is not open has no name.
+		if s.Level() >= level.Two {
+			name = s.Founding()
+		}
+	})
+	return name
+}
+
+// current returns the ledger as of now, if the folder is its own.
+func (k *Keeper) current(ctx context.Context, folder *opened) (ledger.Copy, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	current, err := k.Copy.Current(ctx, k.Ledger)
+	var founding string
+	if err = cmp.Or(err, current.Look(func(s *ledger.State) { founding = s.Founding() })); err == nil && founding != folder.founding {
+		err = errNotOpen
+	}
+	return current, err
+}
+
+// Serve adds the keeper's methods to the member's probe port.
+func (k *Keeper) Serve(mux *http.ServeMux) {
+	client.AskAppend.Serve(mux, inFolder(k, func(ctx context.Context, f *opened, a client.Appending) (client.Done, error) {
+		return client.Done{}, f.Append(ctx, a.ID, a.Chunk)
+	}))
+	client.AskChunks.Serve(mux, inFolder(k, func(ctx context.Context, f *opened, id sounds.ID) (client.Recorded, error) {
+		chunks, err := f.Chunks(ctx, id)
+		return client.Recorded{Chunks: chunks}, err
+	}))
+	client.AskPut.ServeUpTo(mux, sounds.MaxSamples+1<<10, inFolder(k, func(ctx context.Context, f *opened, p client.Putting) (client.Done, error) {
+		return client.Done{}, f.Put(ctx, p.File, p.Audio)
+	}))
+	client.AskGet.Serve(mux, inFolder(k, k.get))
+	client.AskStanding.Serve(mux, func(_ context.Context, asked client.Inquiry) (client.Standing, error) {
+		checked, passed := k.checks.passedFor(asked.Removal)
+		return client.Standing{Takes: k.health.problem() == nil, Whole: passed && k.standing.wholeSince(checked)}, nil
+	})
+}
+
+func inFolder[R, A any](k *Keeper, answer func(context.Context, *opened, R) (A, error)) func(context.Context, R) (A, error) {
+	return func(ctx context.Context, request R) (none A, _ error) {
+		folder := k.open.Load()
+		if folder == nil {
+			return none, errNotOpen
+		}
+		return answer(ctx, folder, request)
+	}
+}
+
+func (k *Keeper) get(ctx context.Context, folder *opened, asked client.Getting) (client.Got, error) {
+	audio, err := folder.Get(ctx, asked.File)
+	if errors.Is(err, sounds.ErrMissing) {
+		audio, err = k.getMoved(ctx, folder, asked.File)
+	}
+	if errors.Is(err, sounds.ErrMissing) {
+		err = nil
+	}
+	return client.Got{Audio: audio}, err
+}
+
+// HeldBy returns an error unless a majority of these members have just checked that they hold every file.
+func (k *Keeper) HeldBy(ctx context.Context, members []cluster.Member) error {
+	if named, err := k.anyNamed(ctx); !named {
+		return err
+	}
+	inquiry := client.Inquiry{Removal: fmt.Sprint(k.Client.Members(), members)}
+	if k.Client.Count(ctx, members, inquiry, func(s client.Standing) bool { return s.Whole }) < store.Majority(len(members)) {
+		return errors.New("waiting for a majority of the remaining members to hold every sound file, and to check them")
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+// Package delivery is what members do for mailboxes by themselves. They deliver the drafts of calls that have ended, send
+// the e-mail, and delete expired messages and the notes of deleted tenants.
+//
+// All of its state is in the ledger and each change is conditional, so any member may do any of it, and die at any point.
+package delivery
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"stayline/internal/base/chore"
+	"stayline/internal/base/level"
+	"stayline/internal/base/trouble"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sounds"
+	"stayline/internal/voicemail"
+	"stayline/internal/voicemail/mailbox"
+)
+
+const (
+	pollEvery      = 250 * time.Millisecond
+	ledgerPatience = 10 * time.Second
+	batchSize      = 500
+)
+
+// Recordings is the store's side that has the chunks.
+type Recordings interface {
+	Join(ctx context.Context, id sounds.ID) ([]byte, error)
+}
+
+// Sender sends one e-mail.
+type Sender func(ctx context.Context, to string, m mailbox.Message, audio []byte) error
+
+// Config describes one member's part.
+type Config struct {
+	Mailboxes  voicemail.Mailboxes
+	Copy       ledger.Copy
+	Recordings Recordings
+	Send       Sender // Nil if no mail server is configured.
+	// Directory returns the newest provisioning that the node has, and Latest one that is not behind.
+	Directory func() directory.Directory
+	Latest    func(context.Context) (directory.Directory, error)
+	// Now is the cluster's time.
+	Now func() time.Time
+	// Leads reports whether this member leads the store. Nothing is harmed if two think so.
+	Leads    func() bool
+	Troubles *trouble.Board
+	Log      *slog.Logger
+}
+
+// Run returns once ctx has ended and its work has stopped.
+func Run(ctx context.Context, cfg Config) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for _, task := range []chore.Chore{
+		{Name: "voicemail_deliver", Every: pollEvery, Do: (&deliverer{Config: cfg, tasks: &tasks}).round},
+		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{Config: cfg}).round},
+		{Name: "voicemail_expire", Every: time.Second, Do: (&expirer{Config: cfg}).round},
+	} {
+		round := task.Do
+		task.Do = func(ctx context.Context) error {
+			var usable bool
+			if _ = cfg.Copy.Look(func(s *ledger.State) { usable = s.Level() >= level.Two }); !usable {
+				return nil
+			}
+			return round(ctx)
+		}
+		tasks.Go(func() { task.Repeat(ctx, cfg.Log) })
+	}
+}
+
+// commit reports whether the first transaction was done.
+func (c Config) commit(ctx context.Context, txns ...notes.Txn) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	results, err := c.Mailboxes.Commit(ctx, txns...)
+	return len(results) > 0 && results[0].Done, err
+}

@@ -1,0 +1,135 @@
+// Package email sends a message to its mailbox's address, with the sound attached.
+package email
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/wneessen/go-mail"
+
+	"stayline/internal/base/config"
+	"stayline/internal/sounds"
+	"stayline/internal/voicemail/mailbox"
+)
+
+// LongestAttached keeps a mail under 20 MB, which is what many servers take.
+const LongestAttached = 15 * time.Minute
+
+// Sender is safe for concurrent use.
+type Sender struct {
+	settings config.Mail
+	password string
+	tls      *tls.Config
+}
+
+// Open contacts nobody. It returns nil if no server is configured.
+func Open(settings config.Mail) (s *Sender, err error) {
+	if settings.Host == "" {
+		return nil, nil
+	}
+	s = &Sender{settings: settings, tls: &tls.Config{ServerName: settings.Host, MinVersion: tls.VersionTLS12}}
+	if settings.PasswordFile != "" {
+		if s.password, err = config.ReadSecret(settings.PasswordFile); err != nil {
+			return nil, err
+		}
+	}
+	if settings.CAFile != "" {
+		roots, err := os.ReadFile(settings.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		if s.tls.RootCAs = x509.NewCertPool(); !s.tls.RootCAs.AppendCertsFromPEM(roots) {
+			return nil, fmt.Errorf("%s holds no certificate in PEM form", settings.CAFile)
+		}
+	}
+	return s, nil
+}
+
+// Send returns nil once the server has taken the mail. Without audio the mail says where to hear the message.
+func (s *Sender) Send(ctx context.Context, to string, m mailbox.Message, audio []byte) error {
+	letter, err := s.compose(to, m, audio)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client, err := s.client(ctx)
+	if err != nil {
+		return err
+	}
+	if err = client.DialAndSendWithContext(ctx, letter); letter.IsDelivered() { // What fails after that must not send it again.
+		return nil
+	}
+	return err
+}
+
+// client makes a connection that ends with ctx.
+func (s *Sender) client(ctx context.Context) (*mail.Client, error) {
+	port, policy, dial := uint16(587), mail.TLSMandatory, new(net.Dialer).DialContext
+	switch s.settings.TLS {
+	case config.MailImplicit:
+		port, policy, dial = 465, mail.NoTLS, (&tls.Dialer{Config: s.tls}).DialContext
+	case config.MailPlain:
+		port, policy = 25, mail.NoTLS
+	}
+	options := []mail.Option{
+		mail.WithPort(int(cmp.Or(s.settings.Port, port))), mail.WithTLSPolicy(policy), mail.WithTLSConfig(s.tls), mail.WithTimeout(time.Minute),
+		mail.WithDialContextFunc(func(dialling context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(dialling, network, address)
+			if err == nil {
+				context.AfterFunc(ctx, func() { _ = conn.Close() })
+			}
+			return conn, err
+		}),
+	}
+	if s.settings.User != "" {
+		options = append(options, mail.WithSMTPAuth(mail.SMTPAuthAutoDiscover), mail.WithUsername(s.settings.User), mail.WithPassword(s.password),
+			mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin))
+	}
+	return mail.NewClient(s.settings.Host, options...)
+}
+
+func (s *Sender) compose(to string, m mailbox.Message, audio []byte) (*mail.Msg, error) {
+	letter, caller := mail.NewMsg(mail.WithNoDefaultUserAgent()), callerOf(m)
+	if err := cmp.Or(letter.From(s.settings.From), letter.To(to)); err != nil {
+		return nil, err
+	}
+	sender := letter.GetFrom()[0].Address
+	letter.SetMessageIDWithValue(m.File.ID.String() + sender[strings.LastIndex(sender, "@"):]) // A repeat has the same.
+	letter.SetDateWithValue(m.At.UTC())
+	letter.SetGenHeader("Auto-Submitted", "auto-generated") // RFC 3834: nobody answers it with an out-of-office note.
+	letter.Subject("Voice message from " + caller)
+	text := fmt.Sprintf("Mailbox %s has a new voice message.\n\nFrom: %s\nTime: %s\nLength: %v\n",
+		m.Box.Extension, caller, m.At.UTC().Format("2006-01-02 15:04 UTC"), m.File.Length().Round(time.Second))
+	if audio == nil {
+		letter.SetBodyString(mail.TypeTextPlain, text+"\nIts sound is not attached. Call your mailbox to hear it.\n")
+		return letter, nil
+	}
+	letter.SetBodyString(mail.TypeTextPlain, text)
+	name := "message-" + m.At.UTC().Format("20060102-150405") + ".wav"
+	return letter, letter.AttachReader(name, bytes.NewReader(sounds.WAV(audio)), mail.WithFileContentType("audio/wav"))
+}
+
+func callerOf(m mailbox.Message) string {
+	number, name := plain(m.From), plain(m.FromName)
+	if name != "" && number != "" && name != number {
+		return name + " (" + number + ")"
+	}
+	return cmp.Or(number, name, "an unknown caller")
+}
+
+// plain makes one short line of what a caller has sent, in which a mail program finds no encoded word (RFC 2047).
+func plain(text string) string {
+	const most = 80
+	words := strings.FieldsFunc(strings.ToValidUTF8(text, "?"), func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
+	return strings.ReplaceAll(fmt.Sprintf("%.*s", most, strings.Join(words, " ")), "=?", "= ?")
+}

@@ -55,7 +55,7 @@ Four servers carry 300 calls, two of three members take 2 s for a sync, and a se
 | Leads, with syncs of 1.5 s | fcf2955 | 14.9 | 54 | 201 |
 | | Stretched clocks, and the database | 5.9 | 0 | 0 |
 
-The ledger's writer also lingers after a slow sync, so that a fence can share a new leader's first one. We did not measure that by itself. What remains is [an open bug](bug-slow-disks-and-a-lost-leader.md).
+The ledger's writer also lingers after a slow sync, so that a fence can share a new leader's first one. We did not measure that by itself. [Later work](store-first-write.md) brought the lost leader within P1.
 
 With five members in three sites 70 ms apart, and the leader's site lost, the first survivor had a leader of the root after 214 to 317 ms with fcf2955, and 146 to 225 ms now (four runs each, alternately).
 The fence was written after 946 to 988 ms, and at first still after 884 to 971, because a server that is no member left its write with the dead leader for four writes' time. Turning to the new leader made it 518 and 620 ms, in two runs that had other changes too.

@@ -152,8 +152,12 @@ func fence(t *testing.T, client store.Client) {
 	storetest.Do(t, client, store.Txn{Then: []store.Op{{Key: store.WriterKey(3), Delete: true}}})
 	// A session that never wrote expects an empty counter, which a missing one must not pass for.
 	for _, s := range []store.Session{s, s, client.Session(t.Context(), 3)} {
-		if result := submit(s, storetest.Put("fence", "after"))[0]; !errors.Is(result.Err, store.ErrFenced) {
-			t.Errorf("a fenced write gave %+v", result)
+		for _, urgent := range []bool{true, false} {
+			write := storetest.Put("fence", "after")
+			write.Urgent = urgent
+			if result := submit(s, write)[0]; !errors.Is(result.Err, store.ErrFenced) {
+				t.Errorf("a fenced write gave %+v", result)
+			}
 		}
 	}
 	if got := storetest.Get(t, client, "fence"); string(got.Value) != "before" {

@@ -113,7 +113,7 @@ const ForkPrefix = "fork/"
 // Fork begins a history that shares the one before up to a revision, which is its key's value.
 func Fork(shared Revision) Op { return Op{Key: ForkPrefix + rand.Text(), Value: codec.Encode(shared)} }
 
-// WriterKey counts an incarnation's batches of writes, and so changes with each. Deleting it fences the incarnation.
+// WriterKey counts an incarnation's batches of ordinary writes. Deleting it fences the incarnation.
 func WriterKey(writer ident.Incarnation) string { return fmt.Sprintf("writer/%016x", uint64(writer)) }
 
 // Majority returns how many of a number of members are more than half.

@@ -91,10 +91,10 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	s.upgrade = &upgradeAPI{Ledger: cfg.Ledger, peers: others}
 	s.self = &selfAPI{
 		Node: cfg.Node, Secret: cfg.Secret, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning,
-		Capture: cfg.Capture, Troubles: cfg.Troubles, Waiting: cfg.Waiting, LacksRecords: cfg.LacksRecords, Local: cfg.Local, Lease: cfg.Lease, peers: others, upgrade: s.upgrade, startedAt: clock.Now(),
+		Capture: cfg.Capture, Troubles: cfg.Troubles, Waiting: cfg.Waiting, LacksRecords: cfg.LacksRecords, Local: cfg.Local, Lease: cfg.Lease, Members: cfg.Members, peers: others, upgrade: s.upgrade, startedAt: clock.Now(),
 	}
 	s.status = &statusAPI{
-		Node: cfg.Node, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, Leader: cfg.Leader,
+		Node: cfg.Node, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, Leader: cfg.Leader, Members: cfg.Members,
 		peers: others,
 	}
 	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others}

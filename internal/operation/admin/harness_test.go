@@ -117,7 +117,7 @@ func newHarness(t *testing.T) *harness {
 		var serving sync.WaitGroup
 		serving.Go(func() {
 			if err := Serve(ctx, Config{
-				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, Ledger: h.ledger, View: h.view.Load, Records: h,
+				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, Ledger: h.ledger, View: h.view.Load, Records: h, Members: quickMembers{},
 				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Waiting: node.waiting, Troubles: &node.troubles, Log: log,
 			}); err != nil {
 				t.Error(err)
@@ -181,4 +181,10 @@ func statusOf(err error) int {
 		return 0
 	}
 	return 200
+}
+
+type quickMembers struct{ Members }
+
+func (quickMembers) Patiently(ctx context.Context, least time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, least)
 }

@@ -39,6 +39,7 @@ type selfAPI struct {
 	LacksRecords func() string
 	Local        Local
 	Lease        func() time.Duration
+	Members      Members
 	peers        *peers
 	upgrade      *upgradeAPI
 	startedAt    time.Time
@@ -48,11 +49,14 @@ func (s *selfAPI) health(ctx context.Context, in *healthInput) (none, error) {
 	if !in.Store {
 		return none{}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := s.Members.Patiently(ctx, storePatience)
 	defer cancel()
 	_, err := read(ctx, s.Store, store.Query{Key: cluster.MembersKey, CountOnly: true})
 	if err == nil {
 		_, err = ledger.Get(ctx, s.Ledger, &ledger.GetStatus{})
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
 	}
 	return none{}, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -17,6 +18,8 @@ type Members interface {
 	List(ctx context.Context) ([]member.State, error)
 	Retire(ctx context.Context, name ident.NodeName) error
 	Readmit(ctx context.Context, name ident.NodeName) error
+	// Patiently bounds a read that shows whether there is a majority.
+	Patiently(ctx context.Context, least time.Duration) (context.Context, context.CancelFunc)
 }
 
 // membersAPI changes the store's members.

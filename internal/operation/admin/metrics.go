@@ -43,7 +43,7 @@ func (s stateCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
 	}
 	flag := map[bool]int{true: 1}
-	ctx, cancel := context.WithTimeout(context.Background(), storePatience)
+	ctx, cancel := s.Members.Patiently(context.Background(), storePatience)
 	defer cancel()
 	_, unreachable := s.health(ctx, &healthInput{Store: true})
 	gauge(buildInfo, 1, version.String())

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// storePatience outlasts an election.
+	// storePatience outlasts an election, if disks are quick.
 	storePatience = 1500 * time.Millisecond
 	// A live server that is slow to answer is still known to be alive, by its heartbeat, so it is given less time.
 	serverPatience = 300 * time.Millisecond
@@ -79,6 +79,7 @@ type statusAPI struct {
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Leader       func(context.Context) ident.NodeName
+	Members      Members
 	peers        *peers
 }
 
@@ -92,7 +93,7 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 		}
 	}
 	status := api.Status{Nodes: roster(view), Removed: view.AllGone(), Level: view.Level}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := s.Members.Patiently(ctx, storePatience)
 	defer cancel()
 	var asking sync.WaitGroup
 	var held holdings

@@ -52,7 +52,7 @@ func (s *peers) saysItServes(ctx context.Context, server cluster.Server) bool {
 
 // service tells a tenant as much of the cluster's state as concerns it.
 func (s *statusAPI) service(ctx context.Context, _ *none) (api.Service, error) {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := s.Members.Patiently(ctx, storePatience)
 	defer cancel()
 	view, err := s.peers.freshView(ctx)
 	if err == nil {

@@ -151,3 +151,19 @@ func TestAReadThatNamesARevisionNeedsNoMajorityAndIsNeverOlder(t *testing.T) {
 		t.Error(result.Err)
 	}
 }
+
+func TestEveryMemberGetsAnUrgentWriteWhileThereIsNoLeader(t *testing.T) {
+	t.Parallel()
+	c := storetest.New(t, 5)
+	c.Up(1, 2, 3, 4, 5)
+	client := c.Client(t)
+	storetest.Eventually(t, "every member answers", func() bool { return client.Status()[4].Alive })
+	leader := c.Leader(t, client)
+	c.Stop(leader, leader%5+1, (leader+1)%5+1)
+	client.Avoid(c.Member(leader).Name)
+	ctx, cancel := context.WithTimeout(t.Context(), storetest.Patience)
+	defer cancel()
+	if err := client.UrgentWriteThatNeedsCopies(ctx, 2); err != nil {
+		t.Error(err)
+	}
+}

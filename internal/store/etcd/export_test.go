@@ -15,7 +15,7 @@ import (
 
 // SendCopy sends one copy of a session's numbered batch, as a retry or the network might at any time.
 func (c *Client) SendCopy(ctx context.Context, writer ident.Incarnation, number uint64, txns ...store.Txn) []store.Result {
-	return c.write(ctx, guard{counter: store.WriterKey(writer), receipt: receiptPrefix + "test", number: number}, txns)
+	return c.write(ctx, guard{writer: store.WriterKey(writer), counted: true, receipt: receiptPrefix + "test", number: number}, txns)
 }
 
 // CopiesOfASlowWrite returns how many copies are sent of a write that takes so long at every member.
@@ -55,6 +55,20 @@ func (c *Client) WriteThatHangsOnce(ctx context.Context, sent func()) error {
 	_, err := hedge(ctx, c, r, func(ctx context.Context, _ *grpc.ClientConn) (*pb.TxnResponse, error) {
 		if copies.Add(1) == 1 {
 			sent()
+			<-ctx.Done()
+		}
+		return &pb.TxnResponse{}, ctx.Err()
+	})
+	return err
+}
+
+// UrgentWriteThatNeedsCopies has endless patience, and is answered once so many copies have been sent.
+func (c *Client) UrgentWriteThatNeedsCopies(ctx context.Context, needed int64) error {
+	var copies atomic.Int64
+	r := c.writing([]store.Txn{{Urgent: true}})
+	r.patience = time.Hour
+	_, err := hedge(ctx, c, r, func(ctx context.Context, _ *grpc.ClientConn) (*pb.TxnResponse, error) {
+		if copies.Add(1) < needed {
 			<-ctx.Done()
 		}
 		return &pb.TxnResponse{}, ctx.Err()

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -41,7 +42,9 @@ type link struct {
 
 	socket  atomic.Pointer[net.Conn]
 	heard   atomic.Pointer[hearing]
-	doubted atomic.Bool // It was slow or reported dead, and has not answered a poll since.
+	doubted atomic.Bool               // It was slow or reported dead, and has not answered a poll since.
+	asking  atomic.Pointer[time.Time] // When the poll under way began.
+	trip    atomic.Int64              // The round trip of a poll. It falls at once, and rises slowly.
 }
 
 // hearing is the outcome of a poll.
@@ -107,6 +110,8 @@ func (l *link) poll() (settled bool, err error) {
 	ctx, cancel := context.WithTimeout(l.ctx, pollPatience)
 	defer cancel()
 	doubted, socket, asked := l.doubted.Load(), l.socket.Load(), time.Now()
+	l.asking.Store(&asked)
+	defer l.asking.Store(nil)
 	answer, err := pb.NewMaintenanceClient(l.conn).Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		// After a partition TCP may back off for as long again. A fresh connection works as soon as the network does.
@@ -115,6 +120,8 @@ func (l *link) poll() (settled bool, err error) {
 		}
 		return false, err
 	}
+	took, trip := time.Since(asked), l.roundTrip()
+	l.trip.Store(int64(min(took, cmp.Or(trip, took)+(took-trip)/8)))
 	now := &hearing{alive: !answer.IsLearner, led: answer.Leader != 0, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm, asked: asked}
 	before := l.heard.Swap(now)
 	if doubted {
@@ -124,6 +131,14 @@ func (l *link) poll() (settled bool, err error) {
 		l.onLead()
 	}
 	return !answer.IsLearner && answer.Leader != 0, nil
+}
+
+func (l *link) roundTrip() time.Duration { return time.Duration(l.trip.Load()) }
+
+// suspect reports whether the member is doubted, or is late with a poll.
+func (l *link) suspect() bool {
+	asked := l.asking.Load()
+	return l.doubted.Load() || asked != nil && time.Since(*asked) > usualPatience+l.roundTrip()*3/2
 }
 
 // doubt reports whether the doubt is new.

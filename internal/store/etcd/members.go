@@ -25,15 +25,23 @@ type MemberStatus struct {
 	Alive  bool // It answers and votes.
 	Led    bool // It also knows a leader.
 	Leader bool
+	Prompt bool // It is not thought dead, nor late with an answer.
 }
 
 // Status lists the members, the one most likely to answer quickly first.
 func (c *Client) Status() []MemberStatus {
 	links, _ := c.ranked()
 	statuses := make([]MemberStatus, len(links))
+	var term uint64
+	for _, l := range links {
+		term = max(term, l.heard.Load().term)
+	}
 	for i, l := range links {
 		heard := l.heard.Load()
-		statuses[i] = MemberStatus{Member: l.member, Alive: heard.alive, Led: heard.alive && heard.led, Leader: i == 0 && heard.alive && heard.leads}
+		statuses[i] = MemberStatus{
+			Member: l.member, Alive: heard.alive, Led: heard.alive && heard.led, Leader: heard.alive && heard.leads && heard.term == term && !l.doubted.Load(),
+			Prompt: heard.alive && !l.suspect(),
+		}
 	}
 	return statuses
 }

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -15,8 +16,6 @@ const (
 	usualBatchOps = 1024
 	clusterOps    = 8192
 	bytesPerOp    = 512
-	// A takeover's claims can keep the urgent queue filled for a second, so this much ordinary work rides along.
-	riderOps = 128
 	// maxDeferred bounds the search for transactions that can join a batch.
 	maxDeferred = 1024
 )
@@ -30,10 +29,10 @@ type submission struct {
 type queue struct {
 	wake chan struct{}
 
-	mu            sync.Mutex
-	urgent, usual []submission
-	passedOver    bool // Ordinary transactions waited while the last batch, an urgent one, was taken.
-	closed        error
+	mu      sync.Mutex
+	waiting []submission
+	flying  []*batch // Taken, and not landed yet.
+	closed  error
 }
 
 func newQueue() *queue { return &queue{wake: make(chan struct{}, 1)} }
@@ -44,43 +43,63 @@ func (q *queue) push(s submission) error {
 	switch {
 	case q.closed != nil:
 		return q.closed
-	case s.txn.Urgent:
-		q.urgent = append(q.urgent, s)
-	case len(q.usual) >= maxWaiting:
+	case !s.txn.Urgent && len(q.waiting) >= maxWaiting:
 		refusals.Inc()
 		return store.ErrBusy
-	default:
-		q.usual = append(q.usual, s)
 	}
+	q.waiting = append(q.waiting, s)
+	q.signal()
+	return nil
+}
+
+func (q *queue) signal() {
 	select {
 	case q.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
-// take returns the next batch of one of so many servers. An urgent one goes alone, so that nothing lengthens it,
-// unless the last did too.
-func (q *queue) take(servers int) []submission {
+// take returns the next batch of one of so many servers, or nil. It may apply before or after those in flight, and
+// there are at most so many of these.
+func (q *queue) take(servers, mostFlying int) *batch {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	b := batch{touched: footprint{}}
-	urgent, ops := len(q.urgent) > 0, min(usualBatchOps, clusterOps/max(1, servers))
-	if !urgent {
-		q.usual = b.fill(q.usual, ops, ops*bytesPerOp)
-	} else if q.urgent = b.fill(q.urgent, store.MaxOps, store.MaxBytes); q.passedOver {
-		ops = min(riderOps, ops/4)
-		q.usual = b.fill(q.usual, ops, ops*bytesPerOp)
+	if len(q.waiting) == 0 || len(q.flying) >= mostFlying {
+		return nil
 	}
-	q.passedOver = urgent && len(q.usual) > 0
-	return b.taken
+	b := &batch{touched: footprint{}}
+	for _, other := range q.flying {
+		for _, s := range other.taken {
+			if len(s.txn.Then) > 0 {
+				b.touched.add(s.txn)
+			}
+		}
+	}
+	ops := min(usualBatchOps, clusterOps/max(1, servers))
+	bytes := ops * bytesPerOp
+	if q.waiting[0].txn.Urgent {
+		ops, bytes = store.MaxOps, store.MaxBytes
+	}
+	if q.waiting = b.fill(q.waiting, ops, bytes); len(b.taken) == 0 {
+		return nil
+	}
+	q.flying = append(q.flying, b)
+	return b
 }
 
-// close fails what waits and what comes later.
+// land lets the transactions go that wait for a batch.
+func (q *queue) land(b *batch) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.flying = slices.DeleteFunc(q.flying, func(other *batch) bool { return other == b })
+	q.signal()
+}
+
+// close fails what waits and what comes later, with the first error that it is given.
 func (q *queue) close(err error) {
 	q.mu.Lock()
-	waiting := slices.Concat(q.urgent, q.usual)
-	q.urgent, q.usual, q.closed = nil, nil, err
+	waiting := q.waiting
+	q.waiting, q.closed = nil, cmp.Or(q.closed, err)
 	q.mu.Unlock()
 	for _, s := range waiting {
 		s.done(store.Result{Err: err})
@@ -90,7 +109,7 @@ func (q *queue) close(err error) {
 // batch is transactions that can apply together. etcd checks all of a batch's conditions before it applies any write.
 type batch struct {
 	taken   []submission
-	touched footprint // By those taken, and by those left for a later batch.
+	touched footprint // By those taken or in flight, and by those left for a later batch.
 }
 
 // fill takes the transactions that touch no key which an earlier one writes, and write no key which an earlier
@@ -102,7 +121,7 @@ func (b *batch) fill(waiting []submission, maxOps, maxBytes int) (rest []submiss
 	)
 	for _, s := range waiting {
 		ops, bytes := s.txn.Size()
-		if len(b.taken) > 0 && (ops > maxOps || bytes > maxBytes || len(deferred) == maxDeferred) {
+		if len(b.taken) > 0 && (ops > maxOps || bytes > maxBytes) || len(deferred) == maxDeferred {
 			break
 		}
 		seen++

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -13,7 +15,7 @@ import (
 )
 
 // Batching must not change any outcome: a batch, whose conditions are all checked first, gives what its
-// transactions give one by one in the order submitted.
+// transactions give one by one in the order submitted, in whatever order the batches in flight apply.
 func TestBatchesEqualSubmissionOrder(t *testing.T) {
 	key := rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "f"})
 	rapid.Check(t, func(t *rapid.T) {
@@ -22,7 +24,8 @@ func TestBatchesEqualSubmissionOrder(t *testing.T) {
 			serial, merged memory.Core
 			want, got      []bool
 		)
-		for i := range rapid.IntRange(1, 30).Draw(t, "count") {
+		submit := func() {
+			i := len(got)
 			txn := store.Txn{
 				If:   []store.Cond{{Key: key.Draw(t, "absent")}},
 				Then: []store.Op{{Key: key.Draw(t, "written"), Value: []byte(strconv.Itoa(i)), Delete: rapid.Bool().Draw(t, "delete")}},
@@ -32,7 +35,28 @@ func TestBatchesEqualSubmissionOrder(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		for batch := q.take(1); len(batch) > 0; batch = q.take(1) {
+		for range rapid.IntRange(1, 30).Draw(t, "count") {
+			submit()
+		}
+		for flying := []*batch(nil); ; {
+			if next := q.take(1, 3); next != nil {
+				flying = append(flying, next)
+			}
+			if len(flying) == 0 {
+				break
+			}
+			if rapid.Bool().Draw(t, "lingers") && len(got) < 60 {
+				for range rapid.IntRange(0, 2).Draw(t, "more") {
+					submit()
+				}
+				if next := q.take(1, 3); next != nil {
+					flying = append(flying, next)
+				}
+			}
+			first := rapid.IntRange(0, len(flying)-1).Draw(t, "first")
+			batch := flying[first].taken
+			q.land(flying[first])
+			flying = slices.Delete(flying, first, first+1)
 			var all store.Txn
 			for _, s := range batch {
 				result := merged.Apply(store.Txn{If: s.txn.If})
@@ -51,7 +75,7 @@ func TestBatchesEqualSubmissionOrder(t *testing.T) {
 	})
 }
 
-func TestUrgentWorkPassesAFullQueue(t *testing.T) {
+func TestAFullQueueRefusesOnlyOrdinaryWork(t *testing.T) {
 	q := newQueue()
 	for range maxWaiting {
 		if err := q.push(submission{}); err != nil {
@@ -64,28 +88,6 @@ func TestUrgentWorkPassesAFullQueue(t *testing.T) {
 	if err := q.push(submission{txn: store.Txn{Urgent: true}}); err != nil {
 		t.Fatal(err)
 	}
-	if batch := q.take(1); len(batch) != 1 || !batch[0].txn.Urgent {
-		t.Fatalf("the first batch has %d transactions", len(batch))
-	}
-}
-
-func TestAStreamOfUrgentWorkDoesNotStarveTheRest(t *testing.T) {
-	q := newQueue()
-	push := func(key string, urgent bool) {
-		if err := q.push(submission{txn: store.Txn{Then: []store.Op{{Key: key}}, Urgent: urgent}}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	push("claimed", false) // It must not share a batch with the claim.
-	for i := range 3 * riderOps {
-		push(strconv.Itoa(i), false)
-	}
-	for _, want := range []int{1, 1 + riderOps, 1 + riderOps} {
-		push("claimed", true)
-		if batch := q.take(1); len(batch) != want || !batch[0].txn.Urgent {
-			t.Fatalf("a batch has %d transactions, not %d", len(batch), want)
-		}
-	}
 }
 
 func TestAllServersTogetherPutLittleAheadOfAFence(t *testing.T) {
@@ -96,8 +98,30 @@ func TestAllServersTogetherPutLittleAheadOfAFence(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if ops := servers * len(q.take(servers)); ops > clusterOps || ops < 3*usualBatchOps {
+		if ops := servers * len(q.take(servers, 1).taken); ops > clusterOps || ops < 3*usualBatchOps {
 			t.Errorf("%d busy servers have %d operations in the log", servers, ops)
 		}
 	}
+}
+
+func TestAWriteWaitsOnlyForThoseInFlightThatTouchItsKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commit = time.Second
+		q, began, took := newQueue(), time.Now(), make(chan time.Duration)
+		go q.serve(t.Context(), func() int32 { return 1 }, mostOverlap, func(txns []store.Txn) []store.Result {
+			time.Sleep(commit)
+			return make([]store.Result, len(txns))
+		})
+		for _, key := range []string{"a", "a", "b"} {
+			if err := q.push(submission{store.Txn{Then: []store.Op{{Key: key}}}, func(store.Result) { took <- time.Since(began) }}); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+		}
+		for _, want := range []time.Duration{commit, commit + overlapAfter, 2 * commit} {
+			if got := <-took; got != want {
+				t.Errorf("a write took %v, not %v", got, want)
+			}
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
@@ -17,6 +18,9 @@ func (c *Client) Avoid(name ident.NodeName) {
 	for _, l := range c.links {
 		if l.member.Name == name && l.doubt() {
 			c.announce()
+			for _, other := range c.links { // Others may have been lost with it.
+				other.refresh()
+			}
 		}
 	}
 }
@@ -35,45 +39,78 @@ func (c *Client) turnTo(leader *link) {
 }
 
 // ranked returns the links, best first, and a channel that is closed when it is worth asking again.
-// The leader is best, since a follower only passes requests on to it.
+// The leader is best, since a follower only passes requests on to it. Then comes the nearest that has a leader.
 func (c *Client) ranked() ([]*link, <-chan struct{}) {
 	c.mu.Lock()
 	links, changed := slices.Clone(c.links), c.changed
 	c.mu.Unlock()
-	merit := make(map[*link]uint64, len(links))
+	merits := make(map[*link]merit, len(links))
 	for _, l := range links {
-		heard := l.heard.Load()
-		switch {
-		case !heard.alive:
-		case l.doubted.Load():
-			merit[l] = 1
-		case heard.leads:
-			merit[l] = 4*heard.term + 4
-		case l.member.Name == c.config.Name:
-			merit[l] = 4*heard.term + 3
-		default:
-			merit[l] = 4*heard.term + 2
-		}
+		merits[l] = c.meritOf(l)
 	}
-	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(merit[b], merit[a]) })
+	slices.SortStableFunc(links, func(a, b *link) int { return merits[b].compare(merits[a]) })
 	return links, changed
+}
+
+// standing is what a member can do for a request.
+type standing int
+
+const (
+	down standing = iota
+	suspect
+	leaderless
+	following
+	leading
+)
+
+// sameDistance is the difference between round trips that does not count.
+const sameDistance = 5 * time.Millisecond
+
+type merit struct {
+	term     uint64
+	standing standing
+	distance int // In steps of sameDistance, and -1 for the node's own member.
+}
+
+func (c *Client) meritOf(l *link) merit {
+	heard := l.heard.Load()
+	m := merit{heard.term, leaderless, int(l.roundTrip() / sameDistance)}
+	switch {
+	case !heard.alive:
+		m.term, m.standing = 0, down
+	case l.suspect():
+		m.term, m.standing = 0, suspect
+	case heard.leads:
+		m.standing = leading
+	case heard.led:
+		m.standing = following
+	}
+	if l.member.Name == c.config.Name {
+		m.distance = -1
+	}
+	return m
+}
+
+func (m merit) compare(other merit) int {
+	return cmp.Or(cmp.Compare(m.term, other.term), cmp.Compare(m.standing, other.standing), cmp.Compare(other.distance, m.distance))
 }
 
 // ranking is ranked or followersFirst.
 type ranking func() ([]*link, <-chan struct{})
 
-// followersFirst spreads the nodes over the healthy followers. The leader's link already carries every write
-// once for each follower, and is the first thing to fill in a large cluster.
+// followersFirst spreads the nodes over the healthy followers that are no farther than the leader, nor on a way round to
+// it. The leader's link already carries every write once for each follower, and is the first thing to fill in a large cluster.
 func (c *Client) followersFirst() ([]*link, <-chan struct{}) {
 	links, changed := c.ranked()
-	healthy := 0
-	for _, l := range links {
-		if l.heard.Load().alive && !l.doubted.Load() {
-			healthy++
+	near, nearest := 0, time.Duration(0)
+	for _, l := range links[1:] {
+		if nearest = cmp.Or(nearest, l.roundTrip()); c.meritOf(l).standing < following || l.roundTrip() > min(nearest, links[0].roundTrip())+sameDistance {
+			break
 		}
+		near++
 	}
-	if healthy > 1 {
-		mine := 1 + int(crc32.ChecksumIEEE([]byte(c.config.Name))>>1)%(healthy-1)
+	if near > 0 {
+		mine := 1 + int(crc32.ChecksumIEEE([]byte(c.config.Name))>>1)%near
 		links[0], links[mine] = links[mine], links[0]
 	}
 	return links, changed
@@ -82,7 +119,7 @@ func (c *Client) followersFirst() ([]*link, <-chan struct{}) {
 // orderFor chooses where reads go. The leader answers soonest, which a takeover needs and a member's few
 // lookups may have. But no write applies where a prefix is being listed, and writes are answered by the leader.
 func (c *Client) orderFor(reads []store.Txn) ranking {
-	if slices.ContainsFunc(reads, func(txn store.Txn) bool { return txn.Urgent }) {
+	if urgent(reads) {
 		return c.ranked
 	}
 	c.mu.Lock()

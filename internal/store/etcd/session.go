@@ -3,33 +3,43 @@ package etcd
 import (
 	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 
-// session has one batch in flight for each of its queues. Reads need no order, so a takeover's do not
-// wait for the others.
+// While a batch is under way, the next leaves overlapAfter later at the earliest. So a quick store gets few and full
+// batches, and with a far or slow one nothing waits for two in a row.
+const (
+	overlapAfter = 4 * time.Millisecond
+	mostOverlap  = 32
+)
+
+// session has a queue for each kind of transaction, so that a takeover's wait for no others.
 type session struct {
-	writes, reads, urgentReads, nearReads *queue
+	writes, urgentWrites, reads, urgentReads, nearReads *queue
 }
 
 // Session implements store.Client.
 func (c *Client) Session(ctx context.Context, writer ident.Incarnation) store.Session {
-	s := &session{writes: newQueue(), reads: newQueue(), urgentReads: newQueue(), nearReads: newQueue()}
-	g := guard{counter: store.WriterKey(writer), receipt: newReceiptKey(), number: 1}
-	go s.writes.serve(ctx, c.servers.Load, func(txns []store.Txn) []store.Result {
+	s := &session{writes: newQueue(), urgentWrites: newQueue(), reads: newQueue(), urgentReads: newQueue(), nearReads: newQueue()}
+	g := guard{writer: store.WriterKey(writer), counted: true, receipt: newReceiptKey(), number: 1}
+	go s.writes.serve(ctx, c.servers.Load, 1, func(txns []store.Txn) []store.Result {
 		results := c.write(ctx, g, txns)
 		if results[0].Rev != 0 {
 			g.number++
 		}
 		return results
 	})
-	read := func(txns []store.Txn) []store.Result { return c.read(ctx, txns, 0) }
-	alone := func() int32 { return 1 } // Reads do not pass through the log.
-	go s.reads.serve(ctx, alone, read)
-	go s.urgentReads.serve(ctx, alone, read)
-	go s.nearReads.serve(ctx, alone, read)
+	alone := func() int32 { return 1 } // Urgent writes are few, and reads do not pass through the log.
+	go s.urgentWrites.serve(ctx, alone, mostOverlap, func(txns []store.Txn) []store.Result {
+		return c.write(ctx, guard{writer: store.WriterKey(writer), receipt: newReceiptKey(), number: 1}, txns)
+	})
+	for _, reads := range []*queue{s.reads, s.urgentReads, s.nearReads} {
+		go reads.serve(ctx, alone, mostOverlap, func(txns []store.Txn) []store.Result { return c.read(ctx, txns, 0) })
+	}
 	return s
 }
 
@@ -39,6 +49,8 @@ func (c *Client) ShareWith(servers int) { c.servers.Store(int32(servers)) }
 func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 	q := s.reads
 	switch {
+	case len(txn.Then) > 0 && txn.Urgent:
+		q = s.urgentWrites
 	case len(txn.Then) > 0:
 		q = s.writes
 	case txn.AtLeast != 0:
@@ -55,31 +67,45 @@ func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 	}
 }
 
-func (q *queue) serve(ctx context.Context, servers func() int32, run func([]store.Txn) []store.Result) {
+func (q *queue) serve(ctx context.Context, servers func() int32, mostFlying int, run func([]store.Txn) []store.Result) {
+	var flights sync.WaitGroup
+	defer q.close(store.ErrClosed)
+	defer flights.Wait()
 	for ctx.Err() == nil {
-		batch := q.take(int(servers()))
-		if len(batch) == 0 {
+		b := q.take(int(servers()), mostFlying)
+		if b == nil {
 			select {
 			case <-ctx.Done():
 			case <-q.wake:
 			}
 			continue
 		}
-		txns := make([]store.Txn, len(batch))
-		for i, s := range batch {
-			txns[i] = s.txn
-		}
-		results := run(txns)
-		for i, result := range results {
-			if result.Err != nil && ctx.Err() != nil {
-				result = store.Result{Err: store.ErrClosed}
-			}
-			batch[i].done(result)
-		}
-		if errors.Is(results[0].Err, store.ErrFenced) {
-			q.close(store.ErrFenced)
-			return
+		landed := make(chan struct{})
+		flights.Go(func() {
+			defer close(landed)
+			q.fly(ctx, b, run)
+		})
+		select {
+		case <-landed:
+		case <-time.After(overlapAfter):
 		}
 	}
-	q.close(store.ErrClosed)
+}
+
+func (q *queue) fly(ctx context.Context, b *batch, run func([]store.Txn) []store.Result) {
+	defer q.land(b)
+	txns := make([]store.Txn, len(b.taken))
+	for i, s := range b.taken {
+		txns[i] = s.txn
+	}
+	results := run(txns)
+	for i, result := range results {
+		if result.Err != nil && ctx.Err() != nil {
+			result = store.Result{Err: store.ErrClosed}
+		}
+		b.taken[i].done(result)
+	}
+	if errors.Is(results[0].Err, store.ErrFenced) {
+		q.close(store.ErrFenced)
+	}
 }

@@ -16,16 +16,18 @@ import (
 
 // A batch leaves a receipt: its number under the guard's receipt key and, below that key, a mark for each
 // transaction whose conditions failed. A copy that finds the batch applied reads the outcome from them.
-// Receipts are fleeting, and a session overwrites its own.
+// Receipts are fleeting, and a counted batch overwrites that of the one before.
 const receiptPrefix = "receipt/"
 
 func newReceiptKey() string { return receiptPrefix + rand.Text() }
 
 // guard lets a batch apply once, however many copies are sent and however late they come.
 type guard struct {
-	// counter is the session's WriterKey, which holds the number of the batch before. A lone write has none,
-	// and applies if its receipt does not exist.
-	counter string
+	// writer is a session's WriterKey, which must exist. A lone write has none.
+	writer string
+	// A counted batch applies if the writer's key holds the number of the batch before, and any other if its receipt
+	// does not exist.
+	counted bool
 	receipt string
 	number  uint64
 }
@@ -52,13 +54,16 @@ func (g guard) request(txns []store.Txn, lease int64) *pb.TxnRequest {
 		request.Success = appendReads(append(request.Success, nested(inner)), txn.Reads, 0)
 	}
 	request.Success = append(request.Success, change(store.Op{Key: g.receipt, Value: count(g.number), Fleeting: true}, lease))
-	if g.counter == "" {
-		request.Compare = compares([]store.Cond{{Key: g.receipt}})
+	if !g.counted {
+		if request.Compare = compares([]store.Cond{{Key: g.receipt}}); g.writer != "" {
+			exists := &pb.Compare{Key: []byte(g.writer), Result: pb.Compare_GREATER, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{}}
+			request.Compare = append(request.Compare, exists)
+		}
 		return request
 	}
 	// A comparison of values fails when the key is missing, which is the fence.
-	request.Compare = []*pb.Compare{{Key: []byte(g.counter), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: count(g.number - 1)}}}
-	request.Success = append(request.Success, change(store.Op{Key: g.counter, Value: count(g.number)}, 0))
+	request.Compare = []*pb.Compare{{Key: []byte(g.writer), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: count(g.number - 1)}}}
+	request.Success = append(request.Success, change(store.Op{Key: g.writer, Value: count(g.number)}, 0))
 	return request
 }
 
@@ -88,10 +93,7 @@ func change(op store.Op, lease int64) *pb.RequestOp {
 // write applies a batch. No transaction in it may touch a key that another writes.
 func (c *Client) write(ctx context.Context, g guard, txns []store.Txn) []store.Result {
 	defer func(start time.Time) { writeSeconds.Observe(time.Since(start).Seconds()) }(time.Now())
-	if slices.ContainsFunc(txns, func(txn store.Txn) bool { return txn.Urgent }) {
-		c.pollAll() // The leader may have been lost with the server that it fences.
-	}
-	for {
+	for began := time.Now(); ; {
 		lease, err := c.fleetingLease(ctx, txns)
 		if err != nil {
 			return failed(txns, err)
@@ -99,7 +101,10 @@ func (c *Client) write(ctx context.Context, g guard, txns []store.Txn) []store.R
 		answer, err := c.send(ctx, c.writing(txns), g.request(txns, lease))
 		switch {
 		case errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound):
-			c.fleeting.current.Store(nil)
+			// A receipt may have gone with the lease. A session that cannot know a write's outcome is over.
+			if c.fleeting.current.Store(nil); g.writer != "" && !g.counted && time.Since(began) > store.FleetingLife {
+				return failed(txns, store.ErrFenced)
+			}
 		case err != nil:
 			return failed(txns, err)
 		case answer.Succeeded:

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -111,32 +112,44 @@ func (m *supervisor) forgetLost() {
 	}
 }
 
-// candidates returns the voters in the order of their turns. One that has long been silent gets none.
-func (m *supervisor) candidates(r server, lost raftID) []seat {
-	return slices.DeleteFunc(voters(r.seats()), func(s seat) bool {
-		_, alive := m.peers.heardWithin(s, recently)
-		return s.ID == lost || !alive && s.ID != r.id()
+// candidates returns the voters in the order of their turns: those with a quick disk first, and then by their place. It is
+// the same for both logs, so one member wins both. One that has long been silent gets no turn.
+func (m *supervisor) candidates(r server, lost raftID) (order []raftID) {
+	own := m.health.report(m.self)
+	own.ID, own.Rank = r.id(), int(m.rank.Load())
+	all := []report{own}
+	for _, heard := range m.liveFollowers(r) {
+		if heard.ID != lost {
+			all = append(all, heard.report)
+		}
+	}
+	slow := func(r report) time.Duration { return min(r.syncTime()/leaderSilence, 1) }
+	slices.SortFunc(all, func(a, b report) int {
+		return cmp.Or(cmp.Compare(slow(a), slow(b)), cmp.Compare(a.Rank, b.Rank), byName(a.Member, b.Member))
 	})
+	for _, r := range all {
+		order = append(order, r.ID)
+	}
+	return order
 }
 
 // replaceLeader makes this member forget the leader, so that it may vote at once, and campaign in its turn.
 // A campaign starts with a pre-vote, so one that cannot win (its log is behind, or the others still hear
 // the leader) changes no term and disturbs nothing.
-func replaceLeader(ctx context.Context, r server, candidates []seat, rest pace, returned <-chan struct{}) (exhausted bool) {
+func replaceLeader(ctx context.Context, r server, order []raftID, rest pace, returned <-chan struct{}) (exhausted bool) {
 	elected := r.elected()
 	r.forgetLeader(ctx)
 	if len(returned) > 0 { // That member is among the candidates already.
 		<-returned
 	}
-	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
+	members, rank := time.Duration(len(order)), time.Duration(slices.Index(order, r.id()))
+	// Pre-votes wait for no disk, and a member holds its campaigns while votes do. The first turns allow for no distance
+	// either, since the later members give way. The one that they give way to may be unable to win, so later turns do not.
 	// Each round's turns are longer, so that even a slow election is at last left to finish.
-	apart := r.campaignPace(rest)
+	apart := pace{trip: rest.trip}
 	turn := apart.turn()
-	round := func() time.Duration { // Another campaign would undo the member's own.
-		return max(time.Duration(len(candidates))*turn+rank*turn/2, apart.election())
-	}
-	// The longer a turn, the more it is worth to the first that the others have forgotten the leader.
-	for wait, last := firstTurn+min(apart.sync, leaderSilence)+rank*turn, lastRound+max(round(), rest.election()); wait < last; wait, turn = round(), turn*3/2 {
+	round := func() time.Duration { return max(members*turn, apart.election()) + rank*turn }
+	for wait, last := firstTurn+rank*leastTurn, lastRound+max(round(), rest.election()); wait < last; wait, turn, order = round(), turn*3/2, nil {
 		var hope <-chan struct{}
 		if wait > leaderSilence {
 			hope = returned
@@ -149,7 +162,7 @@ func replaceLeader(ctx context.Context, r server, candidates []seat, rest pace, 
 		case <-hope:
 			return false // To start again with short turns, now that there may be a majority.
 		case <-time.After(wait):
-			r.campaign(ctx)
+			r.campaign(ctx, order...)
 		}
 	}
 	return true

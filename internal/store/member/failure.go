@@ -75,7 +75,7 @@ func (f *failure) logger(log *slog.Logger) *zap.Logger {
 // logCore passes etcd's log to ours. Its warnings are routine while any member is down, so they are debug lines.
 type logCore struct{ log *slog.Logger }
 
-func level(of zapcore.Level) slog.Level {
+func slogLevel(of zapcore.Level) slog.Level {
 	if of >= zapcore.DPanicLevel {
 		return slog.LevelError
 	}
@@ -83,7 +83,7 @@ func level(of zapcore.Level) slog.Level {
 }
 
 func (c logCore) Enabled(of zapcore.Level) bool {
-	return of >= zapcore.InfoLevel && c.log.Enabled(context.Background(), level(of))
+	return of >= zapcore.InfoLevel && c.log.Enabled(context.Background(), slogLevel(of))
 }
 
 func (c logCore) With(fields []zapcore.Field) zapcore.Core {
@@ -98,7 +98,7 @@ func (c logCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapc
 }
 
 func (c logCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
-	c.log.Log(context.Background(), level(entry.Level), entry.Message, attributes(fields)...)
+	c.log.Log(context.Background(), slogLevel(entry.Level), entry.Message, attributes(fields)...)
 	return nil
 }
 

@@ -269,7 +269,7 @@ func (l *ledgerLog) start(_ context.Context, plan plan) (server, error) {
 	l.open = nil
 	v, err := voter.Start(voter.Config{
 		Disk: open, State: l.state, Dialer: wire.NewDialer(l.self.Endpoint, l.client.TLS()), Retain: l.retain, Log: l.log,
-		Stretch: func() int { return l.pace().stretch() },
+		Stretch: func() int { return l.pace().stretch() }, VotesApart: l.votesApart,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errBroken, err)

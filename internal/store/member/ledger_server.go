@@ -37,11 +37,9 @@ func (r *ledgerServer) withheld() string             { return "" }
 func (r *ledgerServer) answered(cluster.Member)      {}
 func (r *ledgerServer) alone() bool                  { return r.plan.alone }
 func (r *ledgerServer) forgetLeader(context.Context) { r.ForgetLeader() }
-func (r *ledgerServer) campaign(context.Context)     { r.Campaign() }
 func (*ledgerServer) guard(watch func() error) error { return watch() }
 
-// campaignPace leaves out the disks: pre-votes do not wait for them, and a voter holds its campaigns while votes do.
-func (*ledgerServer) campaignPace(p pace) pace { return pace{trip: p.trip} }
+func (r *ledgerServer) campaign(_ context.Context, order ...raftID) { r.Campaign(order...) }
 
 func (r *ledgerServer) settled(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.log.pace().timeout())

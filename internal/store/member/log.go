@@ -55,9 +55,8 @@ type server interface {
 	alone() bool
 
 	forgetLeader(ctx context.Context)
-	campaign(ctx context.Context)
-	// campaignPace leaves out of a pace what does not make one campaign undo another.
-	campaignPace(p pace) pace
+	// campaign gives way to those of members that come earlier in the order, if there is one.
+	campaign(ctx context.Context, order ...raftID)
 	// transfer hands leadership over, and gives up when ctx ends.
 	transfer(ctx context.Context, heir raftID)
 	// promote does nothing for a learner that Raft does not find ready.

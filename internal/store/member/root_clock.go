@@ -2,26 +2,13 @@ package member
 
 import (
 	"context"
-	"reflect"
 	"time"
-
-	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"stayline/internal/base/clock"
 )
 
-// takeClock returns the channel on which a server that has not started yet gets Raft's ticks from now on.
-// etcd's timeouts are fixed when it starts, and it has no way to be ticked from outside, so this reaches for its ticker.
-// It panics if a release of etcd has moved that. See journal/store-timeouts.md for the other ways.
-func takeClock(server *etcdserver.EtcdServer) chan<- time.Time {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("ticker")
-	ticker, ticks := reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(*time.Ticker), make(chan time.Time, 1)
-	ticker.Stop()
-	ticker.C = ticks
-	return ticks
-}
-
-// runClock slows the whole of Raft's clock. An etcd that syncs answers no heartbeat, so a leader must be patient too.
+// runClock slows the whole of Raft's clock. A member of an older build answers no heartbeat while it syncs, so a leader
+// must be patient too.
 func (r *raftServer) runClock(ctx context.Context) {
 	beats := time.NewTicker(heartbeat)
 	defer beats.Stop()

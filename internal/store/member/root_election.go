@@ -27,16 +27,17 @@ func (s *strides) note(handed uint64) uint64 {
 	return s.to - s.from
 }
 
-// campaign starts a pre-vote, unless Raft might then look for compacted entries (see catchUpEntries). The member
-// still votes, and Raft's own timeout is safe. A founder's first entries are compacted at once, and only a later
+// campaign starts a pre-vote, unless that would undo an election, or Raft might then look for compacted entries (see
+// catchUpEntries). The member still votes, and Raft's own timeout is safe. A founder's first entries are compacted at once, and only a later
 // handout shows that Raft has been told of them.
-func (r *raftServer) campaign(ctx context.Context) {
+func (r *raftServer) campaign(ctx context.Context, order ...raftID) {
+	if !r.shortcuts.MayCampaign(r.log.pace().timeout(), order) {
+		return
+	}
 	if handed := r.CommittedIndex(); r.strides.note(handed) <= catchUpEntries && (r.seating == 0 || handed > r.seating) {
 		r.step(ctx, raftpb.MsgHup)
 	}
 }
-
-func (*raftServer) campaignPace(p pace) pace { return p }
 
 // followStrides looks where handouts end. One that it misses only makes the next seem longer.
 func (r *raftServer) followStrides(ctx context.Context) {
@@ -45,7 +46,12 @@ func (r *raftServer) followStrides(ctx context.Context) {
 	}
 }
 
-func (r *raftServer) forgetLeader(ctx context.Context) { r.step(ctx, raftpb.MsgForgetLeader) }
+func (r *raftServer) forgetLeader(ctx context.Context) {
+	r.step(ctx, raftpb.MsgForgetLeader)
+	for _, request := range r.shortcuts.Requests() {
+		_ = r.Process(ctx, request) // Its sender may have been removed since.
+	}
+}
 
 func (r *raftServer) transfer(ctx context.Context, heir raftID) {
 	_ = r.MoveLeader(ctx, uint64(r.id()), uint64(heir)) // The caller sees who leads.

@@ -27,6 +27,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
+	"stayline/internal/store/election"
 	"stayline/internal/store/etcd"
 	ledgerdisk "stayline/internal/store/replica/disk"
 )
@@ -43,6 +44,7 @@ type raftServer struct {
 	startRev  store.Revision
 	strides   strides
 	ticks     chan<- time.Time
+	shortcuts *election.Shortcuts
 	tally     *tally
 	savedMark mark // The tally's, when it started.
 	// seating counts the entries that a founder's new log begins with.
@@ -78,12 +80,21 @@ func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 	}
 	r.files = append(r.files, clientListener)
 	ledgerdisk.AwaitUnlocked(datadir.ToWALDir(plan.path))
-	settings := m.settings(plan, r.failure.logger(m.log))
+	votes, err := election.OpenVoteFile(plan.path)
+	if err != nil {
+		return nil, err
+	}
+	logger, releaseReaders := holdReaders(r.failure.logger(m.log))
+	defer releaseReaders()
+	settings := m.settings(plan, logger)
 	if settings.PeerTLSInfo, err = r.peerTLS(m.client); err != nil {
 		return nil, err
 	}
 	if err := r.failure.guard(func() (err error) {
 		r.EtcdServer, err = etcdserver.NewServer(settings)
+		if err == nil {
+			err = r.replaceRaft(votes)
+		}
 		if err != nil && !r.fresh {
 			err = fmt.Errorf("%w: %w", errBroken, err)
 		}

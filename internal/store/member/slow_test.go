@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/slowdisk"
+	"stayline/internal/store"
 	"stayline/internal/store/member"
 	"stayline/internal/store/storetest"
 )
@@ -43,8 +44,35 @@ func TestBothLogsElectWhenASyncOutlastsRaftsUsualTimeout(t *testing.T) {
 		defer disk.SetDelay(0)
 	}
 	site.Kill(lost)
+	ctx, cancel := member.Operator{Client: client}.Patiently(t.Context(), 1500*time.Millisecond)
+	defer cancel()
+	if _, err := client.Do(ctx, store.Txn{}); err != nil {
+		t.Errorf("a majority on slow disks passes for none: %v", err)
+	}
 	storetest.Eventually(t, "both logs have another leader", func() bool {
 		one, other := member.Leads(t.Context(), client, site.Member(lost%3+1)), member.Leads(t.Context(), client, site.Member((lost+1)%3+1))
 		return (one[0] || other[0]) && (one[1] || other[1])
 	})
+}
+
+func TestAReadWaitsForNoFollowersDisk(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	site, disks := slowDisks(t)
+	client := site.Client(t)
+	awaitHealthy(t, client)
+	session, leader := newSession(t, client, 1), site.Leader(t, client)
+	for i, disk := range disks {
+		if i != leader {
+			disk.SetDelay(3 * time.Second)
+			defer disk.SetDelay(0)
+		}
+	}
+	written := make(chan store.Result, 1)
+	session.Submit(storetest.Put("key", ""), func(result store.Result) { written <- result })
+	time.Sleep(300 * time.Millisecond)
+	if read := await(session, store.Txn{Reads: []store.Query{{Key: "key"}}, Urgent: true}); len(read.Pages[0].Entries) > 0 || len(written) > 0 {
+		t.Errorf("the read was answered only after the followers' sync: %+v", read)
+	}
 }

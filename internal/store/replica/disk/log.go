@@ -19,6 +19,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/durable"
+	"stayline/internal/store/election"
 	"stayline/internal/store/quorum"
 	"stayline/internal/store/replica/wire"
 )
@@ -208,6 +209,18 @@ func (l *Log) GoOnAlone(fork string) error {
 // Save appends to the log. It syncs, unless only the commit index has changed.
 func (l *Log) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
 	return l.wal.Save(state, entries)
+}
+
+// OpenVoteFile brings a vote that only the file has into the log.
+func (l *Log) OpenVoteFile() (*election.VoteFile, error) {
+	votes, err := election.OpenVoteFile(l.dir)
+	if err != nil {
+		return nil, err
+	}
+	if state := votes.Missing(l.Found.State); state != nil {
+		l.Found.State, err = state, l.Save(state, nil)
+	}
+	return votes, err
 }
 
 // Sync makes the commit index durable too.

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"stayline/internal/store/election"
 	"stayline/internal/store/quorum"
 	"stayline/internal/store/replica/disk"
 )
@@ -43,6 +44,7 @@ type core struct {
 	applier     *applier
 	snapshotter *snapshotter
 	links       *links
+	shortcuts   *election.Shortcuts
 	fail        func(error)
 	stretch     func() int
 	status      atomic.Pointer[Status]
@@ -57,9 +59,6 @@ type core struct {
 	reads            reads
 	readRounds       uint64
 	changed, elected chan struct{}
-	// votedAt is when the member cast its vote, while that election is undecided.
-	votedAt time.Time
-	vote    uint64
 }
 
 func (c *core) begin(log *slog.Logger) (err error) {
@@ -76,7 +75,7 @@ func (c *core) begin(log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	c.changed, c.elected, c.vote = make(chan struct{}), make(chan struct{}), c.node.BasicStatus().GetVote()
+	c.changed, c.elected = make(chan struct{}), make(chan struct{})
 	c.status.Store(&Status{Changed: c.changed, Elected: c.elected})
 	c.groups = newGroups(func() { c.drive(func(*raft.RawNode) {}) })
 	c.links.connect(c.roll.Seats)
@@ -140,6 +139,7 @@ func (c *core) groupDue() bool { return c.writer.idle() && c.groups.start() }
 
 func (c *core) handle(ready raft.Ready) {
 	c.publish(c.node.BasicStatus()) // First, so that no request of a term that is over is matched with an entry.
+	prompt := c.shortcuts.Sort(ready.Messages)
 	for _, m := range ready.Messages {
 		switch m.GetTo() {
 		case raft.LocalAppendThread:
@@ -152,6 +152,9 @@ func (c *core) handle(ready raft.Ready) {
 				c.links.send(m)
 			}
 		}
+	}
+	for _, m := range prompt {
+		c.deliver(m)
 	}
 	c.reads.note(ready.ReadStates)
 	if due := c.reads.due(c.handed); len(due) > 0 {
@@ -172,14 +175,6 @@ func (c *core) store(m *raftpb.Message) {
 	for _, entry := range m.Entries {
 		c.links.appended.Add(int64(len(entry.Data)))
 	}
-	// A pre-vote promises nothing. If it waited for the disk, members that campaign in turn would all get theirs at once.
-	m.Responses = slices.DeleteFunc(m.Responses, func(response *raftpb.Message) bool {
-		preVote := response.GetType() == raftpb.MsgPreVoteResp
-		if preVote {
-			c.deliver(response)
-		}
-		return preVote
-	})
 	c.proposals.place(m.Entries)
 	c.writer.add(job)
 }
@@ -190,6 +185,10 @@ func (c *core) deliver(response *raftpb.Message) {
 	} else {
 		c.links.send(response)
 	}
+}
+
+func (c *core) saveVotes(ctx context.Context) error {
+	return c.shortcuts.Run(ctx, func(answer *raftpb.Message) { c.drive(func(*raft.RawNode) { c.deliver(answer) }) })
 }
 
 // commit changes the members here and not in the applier, so that no change can reach Raft after a later snapshot.
@@ -217,12 +216,6 @@ func (c *core) setRoll(roll disk.Roll) {
 func (c *core) publish(basic raft.BasicStatus) {
 	before, now := c.status.Load(), Status{Term: basic.GetTerm(), Leader: quorum.ID(basic.Lead), Seats: c.roll.Seats, Removed: c.roll.Removed}
 	elected := now.Term != before.Term || now.Leader != before.Leader
-	if vote := basic.GetVote(); now.Leader != 0 || vote == raft.None {
-		c.votedAt = time.Time{}
-	} else if vote != c.vote || now.Term != before.Term && before.Term != 0 {
-		c.votedAt = time.Now()
-	}
-	c.vote = basic.GetVote()
 	if !elected && slices.Equal(now.Seats, before.Seats) {
 		return
 	}
@@ -293,12 +286,20 @@ func (c *core) Status() Status { return *c.status.Load() }
 func (c *core) Applied() uint64 { return c.applier.applied.Load() }
 
 // ForgetLeader frees the member to vote at once.
-func (c *core) ForgetLeader() { c.drive(func(node *raft.RawNode) { _ = node.ForgetLeader() }) }
-
-// Campaign starts a pre-vote, unless that would undo an election which only waits for the voters' disks.
-func (c *core) Campaign() {
+func (c *core) ForgetLeader() {
 	c.drive(func(node *raft.RawNode) {
-		if time.Since(c.votedAt) > time.Duration(c.stretch())*ElectionTicks*Heartbeat {
+		_ = node.ForgetLeader()
+		for _, request := range c.shortcuts.Requests() {
+			_ = node.Step(request) // It refuses no request.
+		}
+	})
+}
+
+// Campaign starts a pre-vote, unless that would undo an election which only waits for the voters' disks. It gives way to
+// the campaigns of members that come earlier in the order, if there is one.
+func (c *core) Campaign(order ...quorum.ID) {
+	c.drive(func(node *raft.RawNode) {
+		if c.shortcuts.MayCampaign(time.Duration(c.stretch())*ElectionTicks*Heartbeat, order) {
 			_ = node.Campaign()
 		}
 	})

@@ -76,10 +76,9 @@ func (c *core) receive(from quorum.Seat, messages ...*raftpb.Message) {
 			// One for another ID was meant for a disk that this member no longer has.
 			if quorum.ID(m.GetTo()) == c.self.ID {
 				c.links.open(from).heard = time.Now()
-				if m.GetType() == raftpb.MsgVoteResp && m.GetReject() && m.GetTerm() == c.Status().Term {
-					c.votedAt = time.Time{} // The votes are split.
+				if c.shortcuts.Hear(m) {
+					_ = node.Step(m) // It refuses only answers from those that are no members.
 				}
-				_ = node.Step(m) // It refuses only answers from those that are no members.
 			}
 		}
 	})

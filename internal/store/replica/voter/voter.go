@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/store/election"
 	"stayline/internal/store/replica/disk"
 	"stayline/internal/store/replica/wire"
 )
@@ -40,7 +41,9 @@ type Config struct {
 	Retain int
 	// Stretch, if set, says how many times longer than usual an election may take now.
 	Stretch func() int
-	Log     *slog.Logger
+	// VotesApart, if set, says whether a vote may be kept beside the log now.
+	VotesApart func() bool
+	Log        *slog.Logger
 }
 
 // Voter is one run of a member's Raft. A learner is one too.
@@ -68,6 +71,10 @@ func Start(config Config) (*Voter, error) {
 }
 
 func (v *Voter) start() error {
+	votes, err := v.config.Disk.OpenVoteFile()
+	if err != nil {
+		return err
+	}
 	found := v.config.Disk.Found
 	v.config.Disk.Found = disk.Contents{}
 	memory, err := newMemory(found, v.config.Retain)
@@ -78,6 +85,7 @@ func (v *Voter) start() error {
 	if c.stretch == nil {
 		c.stretch = func() int { return 1 }
 	}
+	c.shortcuts = election.New(uint64(c.self.ID), votes, func() bool { return v.config.VotesApart != nil && v.config.VotesApart() })
 	c.applier = newApplier(c, v.config.State)
 	c.writer = newWriter(c, v.config.Disk, found.Start.Index)
 	c.snapshotter = newSnapshotter(c, v.config)
@@ -95,7 +103,7 @@ func (v *Voter) start() error {
 		return err
 	}
 	v.core = c
-	for _, task := range []func(context.Context) error{c.writer.run, c.applier.run, c.snapshotter.run, c.tick} {
+	for _, task := range []func(context.Context) error{c.writer.run, c.applier.run, c.snapshotter.run, c.tick, c.saveVotes} {
 		v.spawn(func(ctx context.Context) {
 			if err := task(ctx); err != nil {
 				v.fail(err)

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"stayline/internal/base/clock"
 	"stayline/internal/base/queue"
 	"stayline/internal/store/replica/disk"
 )
@@ -16,10 +15,6 @@ import (
 // maxUnapplied is how far a follower's applying may lag before it stores no more. The leader then sends no more
 // than maxInflightBytes, and holds proposals back if it needs this follower for a majority.
 const maxUnapplied = 4 * maxBacklog
-
-// After a sync of over slowSync the writer lingers for a share of that time. The writes that the last sync or an election has
-// just set off then join the next, and do not wait for two.
-const slowSync, lingerShare = 500 * time.Millisecond, 12
 
 // writeJob is one of the following.
 type writeJob struct {
@@ -35,8 +30,7 @@ type writer struct {
 	disk    *disk.Log
 	jobs    *queue.Queue[writeJob]
 	unsaved atomic.Int64 // Entries that wait or are being synced.
-	linger  time.Duration
-	start   uint64 // The last snapshot marked.
+	start   uint64       // The last snapshot marked.
 
 	// The group being gathered.
 	state     *raftpb.HardState
@@ -64,7 +58,7 @@ func (w *writer) run(ctx context.Context) (err error) {
 			return nil
 		case <-w.jobs.Ready():
 		}
-		if !w.core.applier.awaitBacklog(ctx, maxUnapplied) || w.linger > 0 && !w.idle() && !clock.Pause(ctx, w.linger) {
+		if !w.core.applier.awaitBacklog(ctx, maxUnapplied) || !w.core.shortcuts.Gather(ctx) {
 			return nil
 		}
 		jobs = w.jobs.Take(jobs)
@@ -140,9 +134,7 @@ func (w *writer) flush() error {
 	if len(w.entries) > 0 {
 		took := time.Since(began)
 		syncSeconds.Observe(took.Seconds())
-		if w.linger = 0; took > slowSync {
-			w.linger = min(took/lingerShare, 4*Heartbeat)
-		}
+		w.core.shortcuts.NoteSync(took)
 	} else if w.syncAsked {
 		if err := w.disk.Sync(); err != nil {
 			return err

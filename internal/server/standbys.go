@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/netip"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -59,6 +60,13 @@ type copiedConnections struct {
 
 func (c copiedConnections) Movable(flow sip.Flow) bool {
 	return c.connections != nil && c.connections.Movable(flow)
+}
+
+func (c copiedConnections) HeldUpSince(flow sip.Flow, callID string, at time.Time) time.Time {
+	if c.connections == nil {
+		return time.Time{}
+	}
+	return c.connections.HeldUpSince(flow, callID, at)
 }
 
 func (c copiedConnections) Leave(ip netip.Addr, done func()) {

@@ -323,6 +323,9 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 		return span{j.knownUntil(e, left.from), left.to}
 	}
 	known := span{min(left.from, max(j.lastRead(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
+	if j.readLater(e) {
+		known.to = e.left()
+	}
 	if j.world.plan.Rough || e.party.stream != nil { // A slow response shows only that the end was there when it was asked.
 		known.from -= copyGap
 	}
@@ -376,14 +379,21 @@ func (j *judge) wentUnseen(e *end) bool {
 	return e.holding && e.Cause != trace.RemoteBye && !e.sentBye()
 }
 
-// lastRead returns when a server last read a re-INVITE of the end's, or a 200, from before it left.
+// lastRead returns when a server last read a message that only the end's dialog gives, from before it left.
 func (j *judge) lastRead(e *end) (last time.Duration) {
-	for _, r := range slices.Concat(j.readings[readingKey{e.DialogID(), "INVITE"}], j.readings[readingKey{e.DialogID(), "200"}]) {
-		if r.at <= e.left()+e.party.rtt {
-			last = max(last, r.at)
+	for _, kind := range []string{"INVITE", "200", "491"} {
+		for _, r := range j.readings[readingKey{e.DialogID(), kind}] {
+			if r.at <= e.left()+e.party.rtt {
+				last = max(last, r.at)
+			}
 		}
 	}
 	return last
+}
+
+// readLater reports whether a 200 of the end's, whose first copy the network lost, was read after it had left.
+func (j *judge) readLater(e *end) bool {
+	return j.lostCopy("SIP/2.0 200", e) && slices.ContainsFunc(j.readings[readingKey{e.DialogID(), "200"}], func(r reading) bool { return r.at > e.left() })
 }
 
 // showedSince reports whether a server read the end's 200 to a re-INVITE or to OPTIONS between the two times.

@@ -331,7 +331,6 @@ func TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault(t *testing.T
 		s.bob.stream = &stream{party: s.bob, patient: true, port: 40000}
 		s.bob.Flows, s.world.street.streams = []ua.Flow{s.bob.stream}, append(s.world.street.streams, s.bob.stream)
 		s.bob.stream.connect()
-		s.bob.Quirks.IgnoresOptions = true // Or a pulse would find it gone before the fault.
 		s.pause(time.Second)
 		caller, callee := s.call(s.bob, alice, s.alice)
 		s.hold(caller, callee, true)

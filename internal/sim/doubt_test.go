@@ -17,21 +17,16 @@ func (s *stage) expectDoubt(caller *end) {
 	}
 }
 
-// Unless it answers pulses, the cluster gets the same from a phone that hangs up in the crash.
-func TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledRightOrWithADoubt(t *testing.T) {
-	tellEach(t, Plan{Seed: 2, Connected: true}, []bool{false, true}, func(s *stage, ignoresOptions bool) { // The caller uses TCP, and connects again after the crash.
+// The cluster gets the same from a phone that hangs up in the crash.
+func TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledWithADoubt(t *testing.T) {
+	tellIn(t, Plan{Seed: 2, Connected: true}, func(s *stage) { // The caller uses TCP, and connects again after the crash.
 		w := s.world
 		caller, callee := s.call(s.bob, alice, s.alice)
-		s.bob.Quirks.IgnoresOptions = ignoresOptions
 		s.hold(caller, callee, true)
 		caller.Drop(trace.HungUp)
 		s.pause(20 * time.Second)
 		w.faults.strike(Fault{Kind: Crash}, w.routes[caller.Server().Addr()].node)
-		if ignoresOptions {
-			s.expectDoubt(caller)
-		} else {
-			s.expectBill(caller, caller, billingError)
-		}
+		s.expectDoubt(caller)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"stayline/internal/server/holder"
 	"stayline/internal/sip"
@@ -20,6 +21,9 @@ func (in *incarnation) movingConnections() holder.Connections {
 }
 
 func (mover) Movable(sip.Flow) bool { return true }
+
+// HeldUpSince is zero, since only a server's fault stalls a simulated connection.
+func (mover) HeldUpSince(sip.Flow, string, time.Time) time.Time { return time.Time{} }
 
 func (m mover) Leave(ip netip.Addr, done func()) {
 	m.in.world.judge.noteUnserved(ip)

@@ -114,8 +114,8 @@ func dialogFailed(status int) bool {
 
 func (s Inbox) request(req *sipgo.Request, e Received) {
 	if req.IsAck() {
-		if s.arrival(e).InOrder && s.In != nil && s.In.Seq == req.CSeq().SeqNo && s.In.Seq+1 == s.NextRemote {
-			s.Life.AckedInOrder()
+		if s.In != nil && s.In.Seq == req.CSeq().SeqNo && s.In.Seq+1 == s.NextRemote {
+			s.Life.AckCame(s.arrival(e))
 		}
 		s.In.acked(s.Side, req, e.At)
 		return

@@ -88,10 +88,12 @@ func (e *Evidence) knownWithoutEcho() time.Time { return txn.Latest(e.proved(), 
 // shown returns the time of the end's last packet or dated message.
 func (e *Evidence) shown() time.Time { return txn.Latest(e.Seen, e.hungUpAt()) }
 
-// proved adds the time in which its anchor would have reported a stop.
+// proved adds the time in which its anchor would have reported a stop. That of an end that holds says nothing.
 func (e *Evidence) proved() time.Time {
-	until, _ := e.flowedUntil()
-	return txn.Latest(e.shown(), until)
+	if until, _ := e.flowedUntil(); e.audio.expected {
+		return txn.Latest(e.shown(), until)
+	}
+	return e.shown()
 }
 
 // presumed returns until when an end that is out of touch would have been heard to hang up, or zero.

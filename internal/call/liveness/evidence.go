@@ -46,6 +46,10 @@ type Evidence struct {
 	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
 	Rerouted bool
 
+	// Reinvited rises. A re-INVITE came then, which may have been of any age, and whose response the end has acknowledged.
+	// It does that after hanging up too, but then it is still repeating its BYE.
+	Reinvited time.Time `level:"2"`
+
 	// These rise. Each is when the last request was made that
 	echoed  time.Time // was OPTIONS and got a 200,
 	crossed time.Time // showed that signalling works both ways,

@@ -86,7 +86,7 @@ func (q *inquiry) part(how parting, next stage) {
 // Leave opens the bill of an answered end that is being taken out of its call.
 func (w *Watch) Leave(now time.Time) {
 	w.GoneBy, w.inquiry = now, &inquiry{due: now.Add(billPatience)}
-	if w.bye.stalledAt = w.pulse.missedAt(now); w.stoppedBefore(now) && !w.probes.overdueAt.IsZero() {
+	if w.stoppedBefore(now) && !w.probes.overdueAt.IsZero() {
 		w.bye.stalledAt = w.probes.overdueAt.Add(-probePatience)
 	}
 	w.probes.overdueAt = time.Time{}
@@ -174,6 +174,20 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 	return !q.byeDue.IsZero()
 }
 
+// awaitsByeAfterReinvite makes the end's last re-INVITE a proof, once it is clear that no BYE went before that.
+func (w *Watch) awaitsByeAfterReinvite(now time.Time, ways Ways) bool {
+	q, asked, due := w.inquiry, txn.Earliest(w.Reinvited, w.GoneBy), txn.Latest(w.Back(), w.Reinvited).Add(twoCopies)
+	switch {
+	case w.Reinvited.IsZero() || !ways.Direct || q.stage != gone || w.found(saidBye) || w.Rerouted:
+	case asked.Sub(w.Known()) < txn.T1 || due.Sub(asked) >= txn.Timeout:
+	case now.Before(due):
+		q.byeDue = due
+	default:
+		w.prove(asked)
+	}
+	return !q.byeDue.IsZero()
+}
+
 // Cleared takes the 200 to our BYE.
 func (w *Watch) Cleared() {
 	q := w.inquiry
@@ -231,7 +245,7 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	proved := w.GoneBy.Sub(w.shown()) < closeEnough
 	w.review(now, ways, proved)
 	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved)
-	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsBye(now, ways)
+	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways)
 	next.TestStack = !drawing && w.wantsTest(now) // A stack may keep the dialog until its BYE is answered.
 	if txn.Due(q.due, now) || !wantsAnchor && !next.TestStack && !drawing && !awaitsBye && q.stage == gone {
 		w.conclude(now, ways)

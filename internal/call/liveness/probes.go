@@ -16,7 +16,7 @@ const (
 	AudibleFor = 3 * media.ReportEvery
 	// An end whose audio stops for the first time is asked at once, and one that is known to pause after probePaused.
 	probePaused = 10 * time.Second
-	// probeOften keeps the bill of a silent end right, although its BYE may go to an address that is gone, or wait in its connection.
+	// probeOften keeps the bill of a silent end right, although its BYE may go to an address that is gone.
 	probeOften = 700 * time.Millisecond
 	// reportGrace is how long after a short outage the anchor has to report audio, which makes a probe needless.
 	reportGrace = 300 * time.Millisecond
@@ -34,7 +34,6 @@ type probes struct {
 	last, previous     question
 	unanswered         Request // It is kept until it has had a response.
 	insisting          bool    // The next request is a probe that the end must answer.
-	pulsing            bool    // The next OPTIONS is a pulse.
 	deciding           bool    // Such a probe has been made, and the end has given no sign since.
 	overdueAt          time.Time
 	unsent             bool // That probe may be waiting for the store.
@@ -63,9 +62,6 @@ type Request struct {
 func (w *Watch) AskedLightly(seq uint32, now time.Time) {
 	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now}
 	w.probes.againAt, w.probes.unanswered = time.Time{}, Request{seq, now}
-	if w.probes.pulsing {
-		w.probes.pulsing, w.pulse.seq, w.pulse.sentAt = false, seq, now
-	}
 }
 
 // Asked notes that a request with a new CSeq is being sent to the end.
@@ -125,7 +121,11 @@ func (w *Watch) NextProbe(sparing bool) time.Time {
 	if w.Touch() == InTouch {
 		return txn.Latest(w.probeDue(sparing), w.probes.restUntil)
 	}
-	if asked := w.probes.last.at; !sparing && !asked.IsZero() && w.Seen.After(asked) { // Its audio does not bring it back in touch.
+	switch asked := w.probes.last.at; { // Neither a request that may be old nor its audio brings it back in touch.
+	case sparing || asked.IsZero():
+	case w.requestedAt.After(asked):
+		return txn.Earliest(w.probeDue(sparing), w.requestedAt)
+	case w.Seen.After(asked):
 		return txn.Earliest(w.probeDue(sparing), asked.Add(probePaused))
 	}
 	return w.probeDue(sparing)
@@ -143,9 +143,9 @@ func (w *Watch) probeDue(sparing bool) time.Time {
 		return txn.Latest(w.Back(), w.Seen).Add(reportGrace)
 	case w.audio.expected && asked.Before(reportsBack): // No report says that its audio goes on.
 		return flowedUntil.Add(2 * media.StopNoticed)
-	}
-	if w.pulses(sparing) {
-		return txn.Latest(w.Seen, asked).Add(probeOften)
+	case w.movedUnheard() && asked.Before(w.movedAt) && (w.audio.quiet() || !w.audio.expected):
+		// Only a message shows that its connection outlived the move, and has the new holder watch that for stalls.
+		return w.movedAt.Add(reportGrace)
 	}
 	return txn.Latest(w.Seen, asked).Add(w.probeWait(sparing))
 }
@@ -169,15 +169,11 @@ func (w *Watch) probeWait(sparing bool) time.Duration {
 // Probe notes that a probe is being sent, and reports whether it should be a re-INVITE rather than OPTIONS.
 func (w *Watch) Probe(sparing bool) (reinvite bool) {
 	p, wait := &w.probes, w.probeWait(sparing)
-	if p.pulsing = w.pulses(sparing); p.pulsing {
-		p.waited += probeOften
-	} else {
-		p.waited += wait
-	}
+	p.waited += wait
 	if p.waited < probesPerReinvite*max(wait, probePaused) && (!p.acceptsAny || !w.Rerouted) {
 		return false
 	}
-	p.waited, p.insisting, p.pulsing = 0, true, false
+	p.waited, p.insisting = 0, true
 	return true
 }
 
@@ -185,9 +181,6 @@ func (w *Watch) Probe(sparing bool) (reinvite bool) {
 // unanswered is the end Unresponsive, since some ignore OPTIONS. Audio that has come meanwhile is answer enough,
 // unless it is the end's new connection that is in question.
 func (w *Watch) Insist() (reinvite bool) {
-	if !w.pulse.sentAt.IsZero() && w.pulse.seq == w.probes.last.seq && w.Touch() == InTouch {
-		return false
-	}
 	w.probes.insisting = w.Missing() || w.Severed && w.Touch() == Unresponsive || !w.audio.flowing() || w.probes.last.at.Sub(w.audio.lastAt) > closeEnough
 	return w.probes.insisting
 }
@@ -197,14 +190,10 @@ func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
 
 // Replied takes any response, and whether it says that the end is gone.
 func (w *Watch) Replied(seq uint32, gone bool) {
-	if w.pulse.replied(seq); w.probes.last.seq == seq && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
+	if w.probes.last.seq == seq && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
 		raise(&w.tried, w.probes.last.at)
 	}
 }
-
-// AckedInOrder takes the ACK, on the end's present connection, for our response to its last request.
-// Like a response, it follows whatever that connection had held back.
-func (w *Watch) AckedInOrder() { raise(&w.tried, w.requestedAt) }
 
 // Tick notes that a probe has gone unanswered, if it has.
 func (w *Watch) Tick(now time.Time) {

@@ -117,7 +117,7 @@ func TestOnlyWhatPrecedesAByeOnItsConnectionShowsThatItWasNotHeldUp(t *testing.T
 	for until, tell := range map[float64]func(s *story, bye func()){
 		32: func(s *story, bye func()) {
 			s.Requested(Arrival{At: at(31), Stream: true, InOrder: true})
-			s.AckedInOrder()
+			s.AckCame(Arrival{At: at(31), Stream: true, InOrder: true})
 			bye()
 		},
 		20: func(s *story, bye func()) {
@@ -149,5 +149,64 @@ func TestCopiesDateAByeThatAMoveMayHaveDelayed(t *testing.T) {
 	}
 	if end := s.Bill().End; end != Exactly(at(30)) {
 		t.Errorf("it is billed until %v", end.At.Sub(start))
+	}
+}
+
+func TestSilentEndIsNotBilledForTheTimeThatItsByeWaitedInItsConnection(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.answers(22)
+	s.Leave(at(44))
+	s.hungUp(Arrival{At: at(44), Late: true, Calm: 1, After: Outage{at(40), at(44)}, Stream: true, InOrder: true})
+	if bill := s.Bill(); bill.Length() != 40*time.Second || bill.Length()+bill.Doubt() < 44*time.Second {
+		t.Errorf("it is billed %v with a doubt of %v", bill.Length(), bill.Doubt())
+	}
+}
+
+func TestSilentEndIsAskedOnceWhenItsConnectionHasMoved(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.answers(22)
+	if s.MoveConnection(at(30)); s.NextProbe(false).After(at(31)) {
+		t.Errorf("it is asked at %v", s.NextProbe(false).Sub(start))
+	}
+	if s.ask(31); s.NextProbe(false).Before(at(60)) {
+		t.Errorf("it is asked again at %v", s.NextProbe(false).Sub(start))
+	}
+}
+
+func TestEndOutOfTouchIsAskedAsSoonAsItMakesARequest(t *testing.T) {
+	s := heldThroughOutage(30)
+	s.ask(30)
+	if s.Requested(Arrival{At: at(33), Late: true, Calm: 3 * time.Second}); s.NextProbe(false).After(at(33)) {
+		t.Errorf("it is asked at %v", s.NextProbe(false).Sub(start))
+	}
+}
+
+func TestLateReinviteShowsOnlyAnEndThatSendsNoBye(t *testing.T) {
+	for until, byeAt := range map[float64]float64{20: 64, 61: 99} {
+		s := heldThroughOutage(60)
+		s.Requested(Arrival{At: at(61), Late: true})
+		s.AckCame(Arrival{At: at(61), Late: true})
+		s.inherit()
+		s.clear(62)
+		s.Disowned(at(62))
+		for now := at(62); !s.Inquire(now, Ways{End: true, Direct: true}).Settled; {
+			if now = s.Deadline(); now.After(at(byeAt)) {
+				s.hungUp(Arrival{At: at(byeAt), Late: true})
+			}
+		}
+		if end := s.Bill().End.At; !end.Equal(at(until)) {
+			t.Errorf("it is billed until %v, and not %v s", end.Sub(start), until)
+		}
+	}
+}
+
+func TestAudioThatAHoldHasStoppedProvesNothingAtAnHeir(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.answers(22)
+	s.audio(23, 23)
+	s.inherit()
+	s.ExpectAudio(false, at(24))
+	if s.outage(27, 30); s.proved().After(at(23)) {
+		t.Errorf("it is proved until %v", s.proved().Sub(start))
 	}
 }

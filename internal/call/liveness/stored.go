@@ -11,10 +11,11 @@ import (
 // Stored is what a new owner gets of a Watch. Of each list of lapses it has the run that is still open, and of a BYE what
 // follows from it. It is the form that every build of format 2 reads and writes.
 type Stored struct {
-	Seen    time.Time `cbor:"1,keyasint,omitzero"`
-	Echoed  time.Time `cbor:"14,keyasint,omitzero"`
-	Crossed time.Time `cbor:"31,keyasint,omitzero"`
-	Answer  Answer    `cbor:"10,keyasint,omitzero"`
+	Seen      time.Time `cbor:"1,keyasint,omitzero"`
+	Echoed    time.Time `cbor:"14,keyasint,omitzero"`
+	Crossed   time.Time `cbor:"31,keyasint,omitzero"`
+	Reinvited time.Time `cbor:"101,keyasint,omitzero" level:"2"`
+	Answer    Answer    `cbor:"10,keyasint,omitzero"`
 
 	Touch    Touch     `cbor:"2,keyasint,omitempty"`
 	LostAt   time.Time `cbor:"3,keyasint,omitzero"`
@@ -74,6 +75,9 @@ func (w *Watch) store() *Stored {
 		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.found(pauses),
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
+	if w.Reinvited.Sub(s.Seen) > closeEnough {
+		s.Reinvited = w.Reinvited
+	}
 	if !lost.at.IsZero() {
 		s.Touch = max(s.Touch, Interrupted)
 	}
@@ -88,7 +92,7 @@ func (w *Watch) store() *Stored {
 // Watch returns what a new owner begins with.
 func (s *Stored) Watch() Watch {
 	w := Watch{
-		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, echoed: s.Echoed, crossed: s.Crossed},
+		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, Reinvited: s.Reinvited, echoed: s.Echoed, crossed: s.Crossed},
 		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
 	}
 	if !w.Answered() { // It had not answered the INVITE to which it last responded.

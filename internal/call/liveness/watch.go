@@ -18,7 +18,6 @@ type Watch struct {
 	ignoredSince time.Time
 	movedAt      time.Time // When its connection changed servers.
 	probes       probes
-	pulse        pulse
 	inquiry      *inquiry // Set from when an answered end leaves the call until its bill is final.
 	told         summary  // As of the last TakeNews.
 	savedFlowing bool     // The stored call says that its audio flows.
@@ -153,5 +152,17 @@ func (w *Watch) Requested(a Arrival) {
 	w.Rerouted, w.requestedAt = w.Rerouted && a.Late, a.At
 	if w.dates(&a) && !w.inquiry.gone() {
 		w.showed(a.At)
+	}
+}
+
+// AckCame takes the ACK for our response to the end's last request. On a connection it follows whatever that had held
+// back, so the end had not hung up when that request came.
+func (w *Watch) AckCame(a Arrival) {
+	switch {
+	case w.inquiry.gone():
+	case a.InOrder:
+		w.showed(w.requestedAt)
+	default:
+		raise(&w.Reinvited, w.requestedAt)
 	}
 }

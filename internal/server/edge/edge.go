@@ -116,6 +116,9 @@ func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, a
 			}
 		}
 	}
+	if since := e.Mover.HeldUpSince(flow, message.CallID().Value(), at); !since.IsZero() {
+		after = call.Outage{From: txn.Earliest(after.From, since), To: at}
+	}
 	var calm time.Duration
 	if late = late || !after.To.IsZero(); late {
 		calm = e.Outages.Calm(at, txn.Latest(missed, after.To))

@@ -138,5 +138,12 @@ func (a *Absence) ListeningSince() time.Time {
 	if !o.awakeAt.IsZero() && a.Now().Sub(o.awakeAt) > txn.T1 {
 		return a.Now()
 	}
-	return txn.Latest(o.beganAt, o.pausedAt, a.unreached.To, a.doubt.To)
+	since := txn.Latest(o.beganAt, o.pausedAt)
+	for _, silence := range []call.Outage{a.unreached, a.doubt} {
+		// No probe leaves in an outage, so a silence that hardly outlasts one says nothing. Witness judges that time.
+		if o.awaySince.Sub(silence.From) > doubtBegins || silence.To.Sub(o.backAt).Abs() >= briefCut {
+			since = txn.Latest(since, silence.To)
+		}
+	}
+	return since
 }

@@ -17,6 +17,8 @@ const moveEvery = 2 * time.Second
 // Connections moves an address's TCP and TLS connections between servers. The transport implements it.
 type Connections interface {
 	Movable(flow sip.Flow) bool
+	// HeldUpSince returns the start of a stall in which a message of the given dialog and arrival may have waited, or zero.
+	HeldUpSince(flow sip.Flow, callID string, at time.Time) time.Time
 	// Leave calls done, on any goroutine, once any heir would find the last marks of the address's connections.
 	Leave(ip netip.Addr, done func())
 }
@@ -128,4 +130,12 @@ func (m *Mover) awaitsHeir(order peer.ToHolder) bool {
 func (m *Mover) cutByMove(flow sip.Flow) bool {
 	return m.View.Addresses[flow.Local.Addr()].Fixed ||
 		flow.Transport != sip.UDP && (m.connections == nil || !m.connections.Movable(flow))
+}
+
+// HeldUpSince is that of Connections, for any flow.
+func (m *Mover) HeldUpSince(flow sip.Flow, callID string, at time.Time) time.Time {
+	if m.connections == nil || flow.Transport == sip.UDP {
+		return time.Time{}
+	}
+	return m.connections.HeldUpSince(flow, callID, at)
 }

@@ -48,12 +48,14 @@ func newMover() *mover {
 	return m
 }
 
-func (m *mover) Expect(netip.Addr)                     {}
-func (m *mover) Hold(cluster.Address)                  {}
-func (m *mover) Confirm(cluster.Address)               {}
-func (m *mover) Release(netip.Addr, ident.Incarnation) {}
-func (m *mover) Movable(sip.Flow) bool                 { return true }
-func (m *mover) Leave(_ netip.Addr, done func())       { m.left = done }
+func (m *mover) Expect(netip.Addr)                                 {}
+func (m *mover) Hold(cluster.Address)                              {}
+func (m *mover) Confirm(cluster.Address)                           {}
+func (m *mover) Release(netip.Addr, ident.Incarnation)             {}
+func (m *mover) HeldUpSince(sip.Flow, string, time.Time) time.Time { return time.Time{} }
+
+func (m *mover) Movable(sip.Flow) bool           { return true }
+func (m *mover) Leave(_ netip.Addr, done func()) { m.left = done }
 
 func (m *mover) Submit(txn store.Txn, _ func(store.Result)) {
 	if len(txn.Then) > 0 && txn.Then[0].Key == m.View.Addresses[m.ip].Key() {

@@ -114,11 +114,13 @@ func (r *reader) deliver() error {
 func (r *reader) receive(data []byte) {
 	c := r.stream
 	message := c.site.t.parse(data, c.flow)
-	if message == nil {
+	if message == nil { // Such as the response to our OPTIONS.
+		c.noteFlushed(0)
 		return
 	}
 	label, at, now := sip.LabelOf(message), c.wire.receipt.arrival(len(r.unread) > 0 || c.secure.Buffered()), clock.BootNow()
-	if label.Requests(sipgo.REGISTER) {
+	c.noteFlushed(restTime)
+	if c.notePassing(label); label.Requests(sipgo.REGISTER) {
 		c.wire.unanswered.Store(false) // It is our turn, however soon the answer is queued.
 	}
 	c.mu.Lock()

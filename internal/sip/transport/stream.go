@@ -42,6 +42,7 @@ type stream struct {
 	writer writer
 	marker marker
 	watch  watch
+	pulse  pulse
 	// asked has the last requests on a stream that has a name.
 	asked []sip.Transaction
 }

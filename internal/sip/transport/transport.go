@@ -21,6 +21,7 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/connection"
 	"stayline/internal/sip/marks"
+	"stayline/internal/sip/recent"
 	"stayline/internal/sip/tcprepair"
 )
 
@@ -110,6 +111,7 @@ type Transport struct {
 
 	registering, connecting *crowd
 	pauses, outages         pauses
+	holdUps                 holdUps
 	started                 clock.Boot
 	// closing has the *site of each address that has been released, until its connections are closed.
 	closing sync.Map
@@ -125,7 +127,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}}
-	t.started = clock.BootNow()
+	t.started, t.holdUps.of = clock.BootNow(), recent.New[holdUpKey, *holdUp](keptHoldUps)
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
 	}
@@ -205,6 +207,9 @@ func (t *Transport) Send(packet sip.Packet) {
 		c := s.streamFor(message)
 		if c != nil && c.stalled() {
 			c = s.aroundStall(c, message)
+		}
+		if c != nil {
+			c.notePassing(message.Label)
 		}
 		if c == nil || !c.writer.enqueue(message) {
 			if packet.Call != "" && packet.Dial == "" {

@@ -75,7 +75,7 @@ func (w *watch) dead(signs connection.Signs) bool {
 	signs.Segments, signs.Silence = info.Segs_in, time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond
 	next := c.state.Check(clock.BootNow(), signs)
 	if probing && !c.state.Probing() {
-		_ = c.wire.SetKeepAliveConfig(tcpKeepAlive)
+		_ = c.wire.SetKeepAliveConfig(c.pulse.keepAlive())
 	}
 	if next != 0 {
 		w.timer.Reset(next)

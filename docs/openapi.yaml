@@ -432,6 +432,53 @@ components:
         - jitter_ms
         - doubt_ms
       type: object
+    Mailbox:
+      additionalProperties: false
+      properties:
+        extension:
+          type: string
+        greeting_ms:
+          description: 0 if it has no greeting of its own.
+          format: int64
+          type: integer
+        locked_until:
+          description: Set while wrong PINs have locked it.
+          format: date-time
+          type: string
+        new:
+          format: int64
+          type: integer
+        saved:
+          format: int64
+          type: integer
+        tenant:
+          type: string
+        tenant_quota_bytes:
+          format: int64
+          type: integer
+        tenant_used_bytes:
+          description: What all of the tenant's messages and greetings take.
+          format: int64
+          type: integer
+      required:
+        - tenant
+        - extension
+        - new
+        - saved
+        - greeting_ms
+        - tenant_used_bytes
+        - tenant_quota_bytes
+      type: object
+    Mark:
+      additionalProperties: false
+      properties:
+        heard:
+          type:
+            - boolean
+            - "null"
+      required:
+        - heard
+      type: object
     Member:
       additionalProperties: false
       properties:
@@ -615,6 +662,25 @@ components:
     None:
       additionalProperties: false
       type: object
+    Note:
+      additionalProperties: false
+      properties:
+        audio:
+          contentEncoding: base64
+          description: Its sound, in µ-law at 8 kHz.
+          type: string
+        key:
+          type: string
+        lost:
+          description: It has a sound of which no copy is left, and cannot be restored.
+          type: boolean
+        value:
+          contentEncoding: base64
+          type: string
+      required:
+        - key
+        - value
+      type: object
     Number:
       additionalProperties: false
       properties:
@@ -767,6 +833,21 @@ components:
         items:
           items:
             type: string
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageNote:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Note"
           type:
             - array
             - "null"
@@ -977,6 +1058,21 @@ components:
         items:
           items:
             $ref: "#/components/schemas/Trunk"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageVoiceMessage:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/VoiceMessage"
           type:
             - array
             - "null"
@@ -1911,6 +2007,43 @@ components:
       required:
         - level
       type: object
+    VoiceMessage:
+      additionalProperties: false
+      properties:
+        at:
+          format: date-time
+          type: string
+        call_id:
+          description: The call in which it was left.
+          type: string
+        extension:
+          description: That of its mailbox.
+          type: string
+        from:
+          type: string
+        from_name:
+          type: string
+        heard:
+          description: False for a new message, and true for a saved one.
+          type: boolean
+        id:
+          type: string
+        length_ms:
+          format: int64
+          type: integer
+        tenant:
+          type: string
+      required:
+        - id
+        - tenant
+        - extension
+        - call_id
+        - from
+        - from_name
+        - at
+        - length_ms
+        - heard
+      type: object
     Voicemail:
       additionalProperties: false
       properties:
@@ -2633,6 +2766,180 @@ paths:
       security:
         - token: []
       summary: List menus
+  /v1/messages:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-messages
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Needs a tenant.
+          explode: false
+          in: query
+          name: extension
+          schema:
+            description: Needs a tenant.
+            type: string
+        - explode: false
+          in: query
+          name: folder
+          schema:
+            enum:
+              - new
+              - saved
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageVoiceMessage"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List voice messages, by mailbox and from the oldest
+  /v1/messages/{id}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-messages-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/VoiceMessage"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete a message
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-messages-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/VoiceMessage"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a voice message
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-messages-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Mark"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/VoiceMessage"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Mark a message as heard or as new
+  /v1/messages/{id}/audio:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: list-v1-messages-by-id-audio
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            audio/wav:
+              schema:
+                contentMediaType: application/octet-stream
+                format: binary
+                type: string
+          description: OK
+          headers:
+            Content-Disposition:
+              schema:
+                type: string
+            Content-Type:
+              schema:
+                type: string
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a message's sound as a WAV file
   /v1/nodes/{name}/drain:
     post:
       description: Not for a tenant's token.
@@ -2659,6 +2966,68 @@ paths:
       security:
         - token: []
       summary: Drain a node and get what it still holds; repeat until that is nothing
+  /v1/notes:
+    get:
+      description: Needs a token that may do everything.
+      operationId: get-v1-notes
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageNote"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List the tenants' messages, greetings and settings made by phone, for a backup
+    post:
+      description: Needs a token that may do everything.
+      operationId: post-v1-notes
+      requestBody:
+        content:
+          application/json:
+            schema:
+              items:
+                $ref: "#/components/schemas/Note"
+              type:
+                - array
+                - "null"
+        required: true
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add those from a backup
   /v1/numbers:
     get:
       description: A tenant's token sees only that tenant.
@@ -4073,6 +4442,190 @@ paths:
       security:
         - token: []
       summary: Add or replace one group
+  /v1/tenants/{tenant}/mailboxes/{extension}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-mailboxes-by-extension
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: extension
+          required: true
+          schema:
+            type: string
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete a mailbox's messages, its greeting and a PIN that was set by phone
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-mailboxes-by-extension
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: extension
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Mailbox"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a mailbox's counts and its tenant's use of the quota
+  /v1/tenants/{tenant}/mailboxes/{extension}/greeting:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-mailboxes-by-extension-greeting
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: extension
+          required: true
+          schema:
+            type: string
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Go back to the spoken greeting
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: list-v1-tenants-by-tenant-mailboxes-by-extension-greeting
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: extension
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            audio/wav:
+              schema:
+                contentMediaType: application/octet-stream
+                format: binary
+                type: string
+          description: OK
+          headers:
+            Content-Disposition:
+              schema:
+                type: string
+            Content-Type:
+              schema:
+                type: string
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a mailbox's greeting as a WAV file
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-mailboxes-by-extension-greeting
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: extension
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          audio/wav:
+            schema:
+              contentMediaType: application/octet-stream
+              format: binary
+              type: string
+        required: true
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Replace a mailbox's greeting with a WAV file
+  /v1/tenants/{tenant}/mailboxes/{extension}/pin:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-mailboxes-by-extension-pin
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: extension
+          required: true
+          schema:
+            type: string
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Unlock a mailbox, and go back to its provisioned PIN
   /v1/tenants/{tenant}/menus/{name}:
     delete:
       description: A tenant's token sees only that tenant.

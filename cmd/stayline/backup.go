@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	clusterCommand(root, &cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, and every call record", Args: cobra.ExactArgs(1)},
+	clusterCommand(root, &cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, every call record and all voicemail", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
 			summary, err := backup.Save(cmd.Context(), client, args[0], recordProgress(cmd))
 			return printSummary(cmd, "saved", summary, err)
@@ -26,8 +26,8 @@ func init() {
 		}).Flags().BoolVar(&recordsOnly, "records-only", false, "add only the call records that are missing, to any cluster; FILE may be a stopped member's records.db")
 }
 
-func recordProgress(cmd *cobra.Command) func(int) {
-	return func(records int) { cmd.PrintErrf("%d records\n", records) }
+func recordProgress(cmd *cobra.Command) func(backup.Summary) {
+	return func(so backup.Summary) { cmd.PrintErrf("%d records, %d messages\n", so.Records, so.Messages) }
 }
 
 func printSummary(cmd *cobra.Command, verb string, summary backup.Summary, err error) error {
@@ -38,6 +38,12 @@ func printSummary(cmd *cobra.Command, verb string, summary backup.Summary, err e
 	default:
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d tenants and %d records, complete for calls that ended before %s\n",
 			verb, summary.Tenants, summary.Records, summary.CompleteUntil.Format(time.RFC3339))
+	}
+	if err == nil && summary.Messages > 0 {
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d messages\n", verb, summary.Messages)
+	}
+	if err == nil && len(summary.Lost) > 0 {
+		err = fmt.Errorf("the backup is written, but lacks %d messages or greetings of whose sound no copy is left, such as %s", len(summary.Lost), summary.Lost[0])
 	}
 	return err
 }

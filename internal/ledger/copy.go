@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"path"
 
 	"stayline/internal/ledger/notes"
 	"stayline/internal/store/replica"
@@ -107,10 +108,10 @@ func (c Copy) Current(ctx context.Context, log replica.Log) (_ Copy, err error) 
 	}
 }
 
-// Founding is random, and tells this ledger from any other, even from one that the same members began after losing this.
+// Founding is a random word that tells this ledger from any other, even from one that the same members began after losing this.
 func (s *State) Founding() string {
 	if len(s.forks) == 0 {
 		return ""
 	}
-	return s.forks[0].Name
+	return path.Base(s.forks[0].Name)
 }

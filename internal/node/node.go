@@ -153,7 +153,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}})
 	api := admin.Config{
 		Node: n.cfg, Secret: n.secret, Store: n.store, Ledger: n.ledger, View: n.view.Load, Provisioning: n.provisioning,
-		Records: archive.NewReader(n.store, n.ledger), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Troubles: &trouble.Node, Log: n.log,
+		Mailboxes: n.mailboxes(), Records: archive.NewReader(n.store, n.ledger), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Troubles: &trouble.Node, Log: n.log,
 	}
 	if voter := n.member.Load(); voter != nil {
 		api.Waiting, api.LacksRecords = voter.Waiting, voter.LacksRecords

@@ -24,6 +24,7 @@ import (
 	"stayline/internal/records"
 	"stayline/internal/store"
 	"stayline/internal/store/replica"
+	"stayline/internal/voicemail"
 )
 
 // The API's limits.
@@ -45,6 +46,7 @@ type Config struct {
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Records      records.Reader
+	Mailboxes    voicemail.Mailboxes
 	Members      Members
 	// Capture is what the server feeds with its calls' messages.
 	Capture *capture.Recorder
@@ -83,6 +85,7 @@ type service struct {
 	tokens        *tokensAPI
 	members       *membersAPI
 	upgrade       *upgradeAPI
+	voicemail     *voicemailAPI
 }
 
 func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
@@ -105,6 +108,7 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning, upgrade: s.upgrade}
 	s.tokens = &tokensAPI{Secret: cfg.Secret, Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
 	s.members = &membersAPI{Members: cfg.Members, peers: others}
+	s.voicemail = &voicemailAPI{Mailboxes: cfg.Mailboxes, provisioning: s.provisioning, upgrade: s.upgrade}
 	return s
 }
 

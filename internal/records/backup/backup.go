@@ -12,17 +12,19 @@ import (
 	"stayline/internal/records/billing"
 )
 
-const progressEvery = 100_000
+const progressEvery, messagesProgressEvery = 100_000, 10_000
 
 // Summary says what a backup holds.
 type Summary struct {
-	Tenants, Records int
+	Tenants, Records, Messages int
+	// Lost has the keys of the messages and greetings that were left out, because no copy of their sound is left.
+	Lost []string
 	// CompleteUntil is the time before which every call that ended is among the records.
 	CompleteUntil time.Time
 }
 
-// Save writes a backup of a running cluster. It calls progress now and then with the number of records so far.
-func Save(ctx context.Context, client *api.Client, path string, progress func(records int)) (Summary, error) {
+// Save writes a backup of a running cluster. It calls progress now and then with what it has so far.
+func Save(ctx context.Context, client *api.Client, path string, progress func(Summary)) (Summary, error) {
 	identity, err := identify(ctx, client)
 	if err != nil {
 		return Summary{}, err
@@ -52,6 +54,11 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(re
 			}
 			summary.count(progress)
 		}
+		if identity.Level >= level.Two {
+			if err := summary.saveNotes(ctx, client, file, progress); err != nil {
+				return err
+			}
+		}
 		after, err := identify(ctx, client)
 		if err == nil && after.Level != identity.Level {
 			err = errors.New("an upgrade was finished meanwhile; take the backup again")
@@ -61,9 +68,9 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(re
 	return summary, err
 }
 
-func (s *Summary) count(progress func(records int)) {
+func (s *Summary) count(progress func(Summary)) {
 	if s.Records++; s.Records%progressEvery == 0 {
-		progress(s.Records)
+		progress(*s)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package backup saves a cluster's provisioning and call records to one file, and restores them into a new cluster.
+// Package backup saves a cluster's provisioning, call records and voicemail to one file, and restores them into a new cluster.
 package backup
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"stayline/internal/base/durable"
 	"stayline/internal/base/level"
+	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 )
@@ -21,9 +22,10 @@ const (
 	// format is that of a cluster at the lowest level. Each level adds one, so that no build drops what it does not know.
 	format            = 1
 	provisioningField = "provisioning"
+	noteField         = "note"
 )
 
-// header is the first line of a file, which is JSON lines under gzip. Each further line is a record.
+// header is the first line of a file, which is JSON lines under gzip. Each further line is an entry.
 // The provisioning is in its field provisioningField, and is never in memory all at once.
 // The gzip trailer is what tells a whole file from one that was cut short.
 type header struct {
@@ -34,6 +36,19 @@ type header struct {
 }
 
 func (h header) level() level.Level { return level.Level(h.Format - format) }
+
+// entry is a call record, or else has a note.
+type entry struct {
+	records.Record
+	Note *api.Note `json:"note"`
+}
+
+func (e entry) check() error {
+	if e.Note != nil {
+		return checkNote(*e.Note)
+	}
+	return e.Check()
+}
 
 // FileError says that a file is not a sound backup.
 type FileError struct{ error }
@@ -114,8 +129,8 @@ type contents struct {
 	tenants int
 }
 
-// read passes a file's music and tenants to a receiver, and then its records to each.
-func read(path string, to directory.Receiver, each func(records.Record) error) (head contents, err error) {
+// read passes a file's music and tenants to a receiver, and then its entries to each.
+func read(path string, to directory.Receiver, each func(entry) error) (head contents, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return head, FileError{err}
@@ -155,18 +170,18 @@ func read(path string, to directory.Receiver, each func(records.Record) error) (
 		return head, damaged(1, fmt.Errorf("it lacks the music %q", names[missing]))
 	}
 	for line := 2; ; line++ {
-		var record records.Record
-		err := lines.Decode(&record)
+		var next entry
+		err := lines.Decode(&next)
 		if errors.Is(err, io.EOF) {
 			return head, nil
 		}
 		if err == nil {
-			err = record.Check()
+			err = next.check()
 		}
 		if err != nil {
 			return head, damaged(line, err)
 		}
-		if err := each(record); err != nil {
+		if err := each(next); err != nil {
 			return head, err
 		}
 	}

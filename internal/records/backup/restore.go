@@ -26,7 +26,7 @@ const partBytes = 32 << 20
 // Restore checks the whole file, and then loads it into a cluster that has no other provisioning. With
 // recordsOnly it adds just the records, to any cluster, and the file may also be a stopped member's archive.
 // A restore that was interrupted can be run again.
-func Restore(ctx context.Context, client *api.Client, path string, recordsOnly bool, progress func(records int)) (Summary, error) {
+func Restore(ctx context.Context, client *api.Client, path string, recordsOnly bool, progress func(Summary)) (Summary, error) {
 	if present, err := os.Stat(path); err == nil && !present.Mode().IsRegular() {
 		return Summary{}, FileError{fmt.Errorf("%s is not a plain file, and a backup is read twice; save it to one first", path)}
 	}
@@ -38,7 +38,7 @@ func Restore(ctx context.Context, client *api.Client, path string, recordsOnly b
 	skipping := receiver{func(string, string) error { return ctx.Err() }, func(directory.Tenant) error { return ctx.Err() }}
 	loading, provision := skipping, func() error { return nil }
 	if recordsOnly {
-		saved, err := read(path, skipping, func(records.Record) error { return ctx.Err() })
+		saved, err := read(path, skipping, func(entry) error { return ctx.Err() })
 		if err == nil {
 			_, err = l.admit(ctx, saved.header)
 		}
@@ -58,11 +58,14 @@ func Restore(ctx context.Context, client *api.Client, path string, recordsOnly b
 		loading.audio = func(name, encoded string) error { return l.addSound(ctx, name, encoded) }
 		provision = sync.OnceValue(func() error { return l.provision(ctx, wanted) })
 	}
-	_, err := read(path, loading, func(record records.Record) error {
-		if err := provision(); err != nil {
+	_, err := read(path, loading, func(next entry) error {
+		switch err := provision(); {
+		case err != nil || next.Note != nil && recordsOnly:
 			return err
+		case next.Note != nil:
+			return l.addNote(ctx, *next.Note)
 		}
-		return l.addRecord(ctx, record)
+		return l.addRecord(ctx, next.Record)
 	})
 	if err == nil {
 		err = provision()
@@ -79,7 +82,7 @@ func rehearse(ctx context.Context, path string) (contents, *directory.Snapshot, 
 	saved, err := read(path, receiver{
 		func(name, encoded string) error { return cmp.Or(ctx.Err(), rehearsal.Audio(name, encoded)) },
 		func(tenant directory.Tenant) error { return cmp.Or(ctx.Err(), rehearsal.Tenant(tenant)) },
-	}, func(records.Record) error { return ctx.Err() })
+	}, func(entry) error { return ctx.Err() })
 	if err != nil {
 		return saved, nil, err
 	}
@@ -90,15 +93,16 @@ func rehearse(ctx context.Context, path string) (contents, *directory.Snapshot, 
 	return saved, wanted, nil
 }
 
-// loader sends sounds and records in requests of bounded size.
+// loader sends sounds, records and notes in requests of bounded size.
 type loader struct {
 	Summary
 	client   *api.Client
-	progress func(records int)
+	progress func(Summary)
 
 	// These wait for the next flush.
 	sounds  map[string]string
 	records []json.RawMessage
+	notes   []api.Note
 	bytes   int
 }
 
@@ -177,7 +181,10 @@ func (l *loader) flush(ctx context.Context) (err error) {
 	if err == nil && len(l.records) > 0 {
 		err = l.client.Do(ctx, api.Request{Method: http.MethodPost, Path: "/v1/records", Body: l.records}, nil)
 	}
-	l.sounds, l.records, l.bytes = nil, nil, 0
+	if err == nil && len(l.notes) > 0 {
+		err = l.sendNotes(ctx)
+	}
+	l.sounds, l.records, l.notes, l.bytes = nil, nil, nil, 0
 	return err
 }
 

@@ -157,30 +157,42 @@ func TestATransfereeAndAPickerAreToldWhoIsThere(t *testing.T) {
 	})
 }
 
-func TestAnHeirAsksThePhoneWhetherItHasGivenItsREFERUp(t *testing.T) {
-	for _, givenUp := range []bool{true, false} {
+// A phone that has given its REFER up may accept a NOTIFY like one that had its 202, or may have asked for none.
+func TestNoTransferIsMadeOnceItsPhoneMayHaveGivenItUp(t *testing.T) {
+	for _, c := range []struct {
+		outage       time.Duration
+		notifyStatus int
+		fields       string
+		made         bool
+	}{
+		{40 * time.Second, sipgo.StatusCallTransactionDoesNotExists, "", false},
+		{40 * time.Second, sipgo.StatusOK, "", false},
+		{40 * time.Second, 0, "Refer-Sub: false\r\n", false},
+		{20 * time.Second, sipgo.StatusOK, "", true},
+		{20 * time.Second, 0, "Refer-Sub: false\r\n", true},
+	} {
 		scripted(t, func(w *world) {
 			desk := w.phone("100")
 			a, held := w.connect(w.carrier("first"), reception, desk)
 			consultation, target := w.connect(desk, "101", w.phone("101"))
 			w.wait(time.Second)
 			saves := w.saves
-			held.TransferTo(consultation)
+			held.TransferTo(consultation, c.fields)
 			desk.broken = desk.Flow
 			w.until(time.Second, func() bool { return w.saves > saves })
 			desk.broken = sip.Flow{}
 			desk.OnRequest = func(req *sipgo.Request) (int, string) {
-				if givenUp && req.Method == sipgo.NOTIFY {
-					return sipgo.StatusCallTransactionDoesNotExists, ""
+				if req.Method == sipgo.NOTIFY {
+					return c.notifyStatus, ""
 				}
 				return 0, ""
 			}
-			w.crash(40 * time.Second)
-			if w.wait(45 * time.Second); givenUp {
+			w.crash(c.outage)
+			if w.wait(45 * time.Second); c.made {
+				w.talks(a, target)
+			} else {
 				w.talks(a, held)
 				w.talks(consultation, target)
-			} else {
-				w.talks(a, target)
 			}
 		})
 	}

@@ -47,11 +47,17 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	return reply
 }
 
-// inDoubt reports whether a fault has kept the first NOTIFY unanswered for as long as a phone waits for its 202. That may
-// have been lost with a server, and only the phone knows. The transfer waits for its answer (journal/late-transfers.md).
+// inDoubt reports whether a fault has kept the transferor from showing that it has its 202 for as long as a phone waits for that.
+// It may have reported a failure by now, and nothing that it says later tells (journal/late-transfers.md).
 func (s transfers) inDoubt(at time.Time) bool {
 	t := s.Transfer
-	return t != nil && !t.Asked.IsZero() && at.Sub(t.Asked) >= txn.Timeout && s.transferor() != nil && awaitsNotify(s.transferor())
+	switch {
+	case t == nil || t.Asked.IsZero() || s.transferor() == nil:
+		return false
+	case t.Event == "": // It would have repeated its REFER, had the way been open.
+		return s.transferor().Life.UnheardThrough(Outage{From: t.Asked.Add(txn.T2), To: t.Asked.Add(txn.Timeout - txn.T2)})
+	}
+	return at.Sub(t.Asked) >= txn.Timeout && awaitsNotify(s.transferor())
 }
 
 func awaitsNotify(l *leg.Leg) bool {
@@ -63,15 +69,19 @@ func awaitsNotify(l *leg.Leg) bool {
 	return false
 }
 
-// heard takes that answer. A phone that has given the REFER up knows of no subscription (RFC 6665 §4.1.3).
+// heard takes the answer to a NOTIFY. The transfer waits for that, since one that came in time may have been kept through the fault.
 func (s transfers) heard(l *leg.Leg, e Received) {
 	res, _ := e.Message.(*sipgo.Response)
-	if res != nil && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists && res.CSeq().MethodName == sipgo.NOTIFY && s.inDoubt(e.At) && l == s.transferor() {
+	switch {
+	case res == nil || res.CSeq().MethodName != sipgo.NOTIFY || s.Transfer == nil || l == nil || l != s.transferor():
+	case s.inDoubt(e.At):
 		s.withdraw()
+	case res.IsSuccess():
+		s.Transfer.Asked = time.Time{}
 	}
 }
 
-// withdraw fails a transfer that its phone no longer wants.
+// withdraw fails a transfer that its phone may no longer want.
 func (s transfers) withdraw() {
 	for _, l := range s.Legs {
 		if l.Calling() {
@@ -121,6 +131,8 @@ func (s transfers) notify(status int) {
 func (s transfers) tick() {
 	switch t := s.Transfer; {
 	case t == nil:
+	case t.Event == "" && s.inDoubt(s.Now):
+		s.withdraw()
 	case !txn.Expired(&t.Until, s.Now):
 		s.connectTarget()
 	case t.AsksAgain(s.Now):

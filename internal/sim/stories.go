@@ -188,9 +188,9 @@ func (s *stage) mayRingAgain() bool {
 		slices.ContainsFunc(w.judge.outages, func(o span) bool { return o.to-o.from >= ua.TransactionTimeout })
 }
 
-// transferFailed is a broken promise unless the REFER was lost with its connection, or given up.
+// transferFailed is a broken promise unless the REFER was lost with its connection, or given up for all that the cluster can know.
 func (s *stage) transferFailed(transferor *end) {
-	if !transferor.severed && !s.world.judge.referGivenUp(transferor) {
+	if !transferor.severed && !s.world.judge.referGivenUp(transferor) && !s.world.judge.referUnconfirmed(transferor) {
 		s.broken("the transfer of %v failed with %d", transferor, transferor.notified)
 	}
 }

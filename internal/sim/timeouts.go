@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -43,6 +44,22 @@ func (j *judge) referGivenUp(e *end) bool {
 	due := read[0].at + ua.TransactionTimeout
 	return j.decided[e.DialogID()] >= due && slices.ContainsFunc(j.outages, func(o span) bool {
 		return o.from < read[0].at+2*lateCommit && o.to >= due
+	})
+}
+
+// referUnconfirmed reports whether an outage came before the cluster could save that the end had its 202, and lasted for as
+// long as a phone waits. The cluster then gets the same from one that has given its REFER up.
+func (j *judge) referUnconfirmed(e *end) bool {
+	read := j.readings[readingKey{e.DialogID(), "REFER"}]
+	if len(read) == 0 {
+		return false
+	}
+	saved := j.decided[e.DialogID()] + e.party.rtt + unsavedTime
+	if j.lostCopy("NOTIFY", e) || j.lostCopy("SIP/2.0 200", e) {
+		saved += 3 * txn.T1
+	}
+	return slices.ContainsFunc(j.outages, func(o span) bool {
+		return o.from < saved && o.to+copyGap >= read[0].at+ua.TransactionTimeout && o.from < read[0].at+copyGap
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -275,9 +276,9 @@ func (c *Call) Transfer(user string) {
 }
 
 // TransferTo asks for an attended transfer to the far end of the consultation call.
-func (c *Call) TransferTo(consultation *Call) {
+func (c *Call) TransferTo(consultation *Call, fields ...string) {
 	replaces := url.QueryEscape(consultation.ID + ";to-tag=" + consultation.remoteTag + ";from-tag=" + consultation.tag)
-	c.Request(sipgo.REFER, "Refer-To: <"+consultation.target.String()+"?Replaces="+replaces+">\r\n", "")
+	c.Request(sipgo.REFER, "Refer-To: <"+consultation.target.String()+"?Replaces="+replaces+">\r\n"+strings.Join(fields, ""), "")
 }
 
 // HangUp ends the call in the way that its state allows.

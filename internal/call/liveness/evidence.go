@@ -108,6 +108,11 @@ func (e *Evidence) Touch() Touch {
 // Back returns the end of the last lapse of the end's signalling, or zero.
 func (e *Evidence) Back() time.Time { return e.signal.end() }
 
+// UnheardThrough reports whether the end has been out of touch since before the given time, for a fault that outlasted it.
+func (e *Evidence) UnheardThrough(o Outage) bool {
+	return txn.Due(e.lost().at, o.From) && e.Back().After(o.To)
+}
+
 // Missing reports whether the end has given no sign since a long lapse.
 func (e *Evidence) Missing() bool {
 	return slices.ContainsFunc(e.signal, func(l lapse) bool { return l.kind == long && l.To.After(e.crossed) && !e.Seen.After(l.To) })

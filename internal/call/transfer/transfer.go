@@ -66,7 +66,7 @@ type Transfer struct {
 	Patience time.Time `cbor:"13,keyasint,omitzero"`
 	// Left is when the transferor left, once its bill is closed. The call ended then, unless the transferee gets a new peer.
 	Left time.Time `cbor:"14,keyasint,omitzero"`
-	// Asked is when the REFER arrived.
+	// Asked is when the REFER arrived. It is zero once the transferor has confirmed a NOTIFY in time.
 	Asked time.Time `cbor:"120,keyasint,omitzero" level:"1"`
 }
 

@@ -73,7 +73,7 @@ type Quirks struct {
 	LateOffer, NearWrap, ObeysStaleCSeq, OutboundProxyOnly           bool
 	NoReplaces, IgnoresOptions, RTCP, SessionTimer                   bool
 	ReliableProvisional, NATRebinds, Challenges, SlowReconnect       bool
-	LargeMessages, AcceptsAnyNotify                                  bool
+	LargeMessages                                                    bool
 }
 
 // Number is a public number. It rings Phone; while that is busy, callers dial the Direct number

@@ -141,9 +141,6 @@ func (l *Leg) receive(s *server) {
 			l.Reject(sip.StatusRequestTerminated)
 		}
 		l.Drop(trace.RemoteBye)
-	case m.Method == "NOTIFY" && !l.keepsSubscription():
-		request.Status = sip.StatusCallTransactionDoesNotExists
-		s.respond(request.Status, "")
 	default:
 		request.Status = otherStatus(m.Method)
 		s.respond(request.Status, "", allow)

@@ -176,11 +176,7 @@ func (l *Leg) Refer(extension string, consultation *Leg) {
 		target += "?Replaces=" + url.QueryEscape(c.callID+";to-tag="+c.remoteTag+";from-tag="+c.localTag)
 	}
 	headers := append(l.dialogHeaders(), "Refer-To: <"+target+">", "Referred-By: <sip:"+a.User+"@"+a.Domain+">")
-	l.referAt = a.World.Loop.Now()
 	a.send(l.request("REFER", "", headers...), func(_ *client, r reply) {
-		if success(r.status) {
-			l.referAt = time.Time{}
-		}
 		switch {
 		case !final(r.status) || success(r.status) || l.endedBy(r):
 		case r.Message == nil:
@@ -189,12 +185,4 @@ func (l *Leg) Refer(extension string, consultation *Leg) {
 			l.user.Notified(r.status)
 		}
 	})
-}
-
-// keepsSubscription takes a NOTIFY. It is false once a REFER has been given up (RFC 6665 §4.1.2.4).
-func (l *Leg) keepsSubscription() bool {
-	if l.agent.World.Loop.Now().Sub(l.referAt) < TransactionTimeout {
-		l.referAt = time.Time{}
-	}
-	return l.referAt.IsZero() || l.agent.Quirks.AcceptsAnyNotify
 }

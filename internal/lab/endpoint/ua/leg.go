@@ -66,8 +66,6 @@ type Leg struct {
 	outgoing  *client
 	inviting  bool
 	cancelled bool
-	// referAt is when our last REFER was sent, until a response or a NOTIFY has come for it.
-	referAt time.Time
 	// leaving is a hang-up that waits for the first ACK (RFC 3261 §15).
 	leaving trace.Cause
 }

@@ -28,6 +28,7 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/server"
 	"stayline/internal/server/health"
+	"stayline/internal/server/plan"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/lamps"
@@ -156,6 +157,7 @@ func (in *incarnation) open(closers *[]func()) error {
 	in.relay, err = relay.Start(in.ctx, relay.Config{
 		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Gate: in.gate, Media: cfg.Media, SIP: cfg.SIP,
 		Interface: cfg.Addresses.Interface, OnReport: in.onReport, Pulse: in.node.page.Pulse, Log: in.log,
+		Heirs: func(view *cluster.View) []cluster.Heir { return plan.New(view).Heirs(in.self.Incarnation) },
 		Music: func(name string) []int16 { return in.directory().Music(name) },
 	})
 	if err != nil {

@@ -2,20 +2,31 @@ package node
 
 import (
 	"context"
+	"math/bits"
+	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/cluster"
 )
 
+// A takeover allocates much in a moment. Left to itself, the runtime would start a collection just then, and make whoever
+// allocates help with it, the audio's threads included. So the node starts its collections itself, never soon after a fence or
+// a move, and keeps the runtime's own limit a reserve further off.
 const (
-	paceEvery = 2 * time.Second
+	weighEvery = 50 * time.Millisecond
+	paceEvery  = 2 * time.Second
 	// The least room that a heap has to grow between collections. etcd makes garbage quickly, and a collection
 	// of its index takes every core from the audio for a moment.
 	serverHeadroom = 48 << 20
 	memberHeadroom = 384 << 20
+	reserve        = 256 << 20
+	// A collection is put off for between once and twice putOff, so that nodes which share a machine do not all make up for it at once.
+	putOff = 1500 * time.Millisecond
 )
 
 // heap is in bytes.
@@ -23,29 +34,76 @@ type heap struct {
 	// live includes the stacks, as the collector's percentage does.
 	live, directory int
 	allocated       int // In the last paceEvery.
+	garbage         int // Allocated since the last collection.
 }
 
-// paceCollector sets how far the heap may grow, unless the operator has set GOGC.
+// collector decides when the heap is collected.
+type collector struct {
+	member  bool
+	changes int       // See changesIn.
+	calmAt  time.Time // No collection starts before then.
+}
+
+// paceCollector runs the collector, unless the operator has set GOGC.
 func (n *node) paceCollector(ctx context.Context) error {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	read := func(i int) int { return int(samples[i].Value.Uint64()) }
-	for last, allocated := 0, 0; os.Getenv("GOGC") == "" && clock.Pause(ctx, paceEvery); allocated = read(2) {
-		metrics.Read(samples)
-		h := heap{live: read(0) + read(1), directory: n.provisioning.Current().Table().Size(), allocated: read(2) - allocated}
-		if percent := h.gcPercent(n.cfg.Member); percent != last {
-			last = percent
+	c := collector{member: n.cfg.Member}
+	var h heap
+	var percent, cycles, allocatedAtCycle, allocatedAtPace int
+	for look := time.Duration(0); os.Getenv("GOGC") == "" && clock.Pause(ctx, weighEvery); look += weighEvery {
+		if metrics.Read(samples); read(3) != cycles {
+			cycles, allocatedAtCycle = read(3), read(2)
+		}
+		h.live, h.garbage = read(0)+read(1), read(2)-allocatedAtCycle
+		if look%paceEvery == 0 {
+			h.directory, h.allocated, allocatedAtPace = n.provisioning.Current().Table().Size(), read(2)-allocatedAtPace, read(2)
+		}
+		switch calm := c.isCalm(n.view.Load(), time.Now()); {
+		case calm && c.limit(h) != percent:
+			percent = c.limit(h)
 			debug.SetGCPercent(percent)
+		case calm && h.garbage > c.room(h):
+			runtime.GC()
 		}
 	}
 	return nil
 }
 
-// gcPercent lets a heap double, but for the directory, which makes no garbage and has no pointers to scan. A server
-// takes no more of that room than lasts it paceEvery. It goes in steps of ten, because each change stops the world.
-func (h heap) gcPercent(member bool) int {
-	room := max(min(h.live-h.directory, h.allocated), serverHeadroom)
-	if member {
-		room = max(h.live-h.directory, memberHeadroom)
+func (c *collector) isCalm(view *cluster.View, now time.Time) bool {
+	if changes := changesIn(view); changes != c.changes {
+		c.changes, c.calmAt = changes, now.Add(putOff+rand.N(putOff))
 	}
-	return min(max(100*room/max(h.live, 1)/10*10, 10), 300)
+	return !now.Before(c.calmAt)
+}
+
+// changesIn returns a number that changes with each fence and each move of an address.
+func changesIn(view *cluster.View) (changes int) {
+	if view == nil {
+		return 0
+	}
+	for _, address := range view.Addresses {
+		changes += int(address.Epoch) - 1
+	}
+	for _, server := range view.Servers {
+		if server.Fenced {
+			changes++
+		}
+	}
+	return changes
+}
+
+// room lets a heap double, but for the directory, which makes no garbage and has no pointers to scan. A server
+// takes no more of that room than lasts it paceEvery.
+func (c *collector) room(h heap) int {
+	if c.member {
+		return max(h.live-h.directory, memberHeadroom)
+	}
+	return max(min(h.live-h.directory, h.allocated), serverHeadroom)
+}
+
+// limit is the percentage at which the runtime steps in. It is a power of two, because each change stops the world.
+func (c *collector) limit(h heap) int {
+	const leastLive = 16 << 20
+	return 1 << bits.Len(uint(100*(c.room(h)+reserve)/max(h.live, leastLive)))
 }

@@ -1,26 +1,50 @@
 package node
 
-import "testing"
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+)
 
 func TestTheHeapsRoomLeavesOutTheDirectory(t *testing.T) {
 	const busy, calm = 1000, 10
 	for _, c := range []struct {
 		liveMiB, directoryMiB, allocatedMiB int
 		member                              bool
-		want                                int
+		wantMiB                             int
 	}{
-		{0, 0, busy, false, 300},
-		{200, 0, busy, false, 100},
-		{200, 0, 100, false, 50},
-		{200, 0, calm, false, 20},
-		{140, 70, busy, false, 50},
-		{80, 70, busy, false, 60},
-		{20, 70, busy, false, 240}, // It was loaded since the last collection.
-		{150, 7, calm, true, 250},
-		{2000, 70, calm, true, 90},
+		{200, 0, busy, false, 200},
+		{200, 0, 100, false, 100},
+		{200, 0, calm, false, 48},
+		{140, 70, busy, false, 70},
+		{80, 70, busy, false, 48},
+		{20, 70, busy, false, 48}, // It was loaded since the last collection.
+		{150, 7, calm, true, 384},
+		{2000, 70, calm, true, 1930},
 	} {
-		if got := (heap{c.liveMiB << 20, c.directoryMiB << 20, c.allocatedMiB << 20}).gcPercent(c.member); got != c.want {
-			t.Errorf("%+v gave %d", c, got)
+		h, collector := heap{live: c.liveMiB << 20, directory: c.directoryMiB << 20, allocated: c.allocatedMiB << 20}, collector{member: c.member}
+		if room, limit := collector.room(h), collector.limit(h)*h.live/100; room != c.wantMiB<<20 || limit < room+reserve || limit > 2*(room+reserve) {
+			t.Errorf("%+v gave a room of %d MiB and a limit of %d", c, room>>20, limit>>20)
+		}
+	}
+}
+
+func TestNoCollectionStartsSoonAfterAFenceOrAMove(t *testing.T) {
+	ip, now := netip.MustParseAddr("192.0.2.1"), time.Now()
+	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{1: {}}, Addresses: map[netip.Addr]cluster.Address{ip: {Epoch: 1}}}
+	var c collector
+	for _, change := range []func(){
+		func() { view.Servers[1] = cluster.Server{Fenced: true} },
+		func() { view.Addresses[ip] = cluster.Address{Epoch: 2} },
+	} {
+		if now = now.Add(2 * putOff); !c.isCalm(view, now) {
+			t.Error("it is put off without a change")
+		}
+		if change(); c.isCalm(view, now) || c.isCalm(view, now.Add(putOff-1)) {
+			t.Error("it is not put off")
 		}
 	}
 }

@@ -158,7 +158,11 @@ func (in *incarnation) open(closers *[]func()) error {
 		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Gate: in.gate, Media: cfg.Media, SIP: cfg.SIP,
 		Interface: cfg.Addresses.Interface, OnReport: in.onReport, Pulse: in.node.page.Pulse, Log: in.log,
 		Heirs: func(view *cluster.View) []cluster.Heir { return plan.New(view).Heirs(in.self.Incarnation) },
-		Music: func(name string) []int16 { return in.directory().Music(name) },
+		Music: func(name string) []int16 { return in.directory().Music(name) }, Files: in.node.sounds,
+		Replacement: func(tenant, prompt string) string {
+			t, _ := in.directory().Tenant(tenant)
+			return t.Prompts[prompt]
+		},
 	})
 	if err != nil {
 		return err
@@ -215,7 +219,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Vitals: func() health.Vitals {
 			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected()}
 		},
-		WasCutOff: in.wasCutOff, Secret: in.node.secret, Office: office{in},
+		WasCutOff: in.wasCutOff, Secret: in.node.secret, Office: office{in}, Seal: in.node.sounds.Sealer,
 		Trace: func(id ident.CallID, epoch ident.Epoch, at time.Time, flow sip.Flow, sent bool, message []byte) {
 			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: at, Sent: sent, Flow: flow, Data: message})
 		},

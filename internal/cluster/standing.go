@@ -41,6 +41,13 @@ const (
 // Silent reports whether the server asks to be replaced.
 func (e Ends) Silent() bool { return e != InTouch }
 
+// eagerTries is how many holders in a row may find the ends silent before the servers that have just failed stop trying again at once.
+// That takes longer than a silent call lasts.
+const eagerTries = 12
+
+// NeedsAnyRelief reports whether the server's ends are silent, so lately that even a server which was cut off itself is worth a try.
+func (s Server) NeedsAnyRelief() bool { return s.Ends.Silent() && s.Tries > 0 && s.Tries <= eagerTries }
+
 // Stays reports whether the server keeps what it has.
 func (s Server) Stays() bool { return !s.Fenced && !s.Draining }
 

@@ -23,4 +23,6 @@ type LinkQuality struct {
 	// Bad says that the loss is heavy and has lasted.
 	Bad         bool
 	PeerStarved bool
+	// Silent says that nothing has been answered for a fifth of a second.
+	Silent bool
 }

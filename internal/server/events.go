@@ -30,6 +30,7 @@ func (s *Server) SetView(view *cluster.View) {
 	}
 	s.keeper.NoteView()
 	s.reach.NoteView()
+	s.links.NoteView()
 	s.router.NoteView(before)
 	s.reconcile()
 	s.owner.Repair(before)

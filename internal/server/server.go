@@ -162,7 +162,7 @@ func (s *Server) wire(cfg Config) {
 		Env: env, Outages: s.outages, Missing: cfg.Addresses.Missing, Tell: func(event call.Unreached) { s.owner.UnreachedAt(event) },
 	})
 	s.links = health.NewLinks(health.LinksConfig{
-		Env: env, Outages: s.outages, Entry: s.entry, Vitals: cfg.Vitals, Patience: cfg.Move.Patience(), Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
+		Env: env, Outages: s.outages, Entry: s.entry, Vitals: cfg.Vitals, Patience: cfg.Move.Patience(), Reported: s.takeover.IsReported, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
 	})
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
 		Env: env, Entry: s.entry, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,

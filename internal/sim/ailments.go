@@ -70,6 +70,26 @@ func (n *node) raise(kind trouble.Kind, _ string) {
 	n.troubles[kind] = true
 }
 
+// findsSilent reports whether the probes to a node have been unanswered for long enough for that.
+func (in *incarnation) findsSilent(other *node) bool {
+	const silentAfter = 280 * time.Millisecond
+	n := in.node
+	return slices.ContainsFunc([]time.Duration{n.noAudioTo[other], other.noAudioTo[n]}, func(began time.Duration) bool {
+		return began != 0 && in.world.now-began >= silentAfter+n.way(other)
+	})
+}
+
+// passesAudio reports whether audio reaches another node, if need be by way of a third.
+func (in *incarnation) passesAudio(to *node) bool {
+	n := in.node
+	if !in.findsSilent(to) {
+		return n.reaches(to) && n.noAudioTo[to] == 0
+	}
+	return slices.ContainsFunc(in.world.nodes, func(third *node) bool {
+		return third != n && third != to && third.current != nil && third.current.open() && third.reaches(to) && n.noAudioTo[third]+third.noAudioTo[to] == 0
+	})
+}
+
 // vitals is what the incarnation's probes would show by now.
 func (in *incarnation) vitals() health.Vitals {
 	w, n := in.world, in.node
@@ -84,6 +104,7 @@ func (in *incarnation) vitals() health.Vitals {
 		if noticed(n.noAudioTo[other.node]) || noticed(other.node.noAudioTo[n]) {
 			quality = media.LinkQuality{Loss: 1, Bad: true}
 		}
+		quality.Silent = in.findsSilent(other.node)
 		if quality.RoundTrip = 2 * n.way(other.node); quality != (media.LinkQuality{}) {
 			if vitals.Links == nil {
 				vitals.Links = map[ident.Incarnation]media.LinkQuality{}

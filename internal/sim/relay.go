@@ -229,7 +229,7 @@ func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 	}
 	exit := w.incarnations[entry.relayer(near.Peer.Addr())]
 	far := exit.forwarding(near.Peer)
-	if far == nil || !entry.node.reaches(exit.node) || entry.node.noAudioTo[exit.node] != 0 || exit.relay.view.Fenced(entry.self.Incarnation) ||
+	if far == nil || !entry.passesAudio(exit.node) || exit.relay.view.Fenced(entry.self.Incarnation) ||
 		far.Peer != at && far.PeerOnward != at || far.Call != near.Call || far.Mute || far.Music.On || far.prompting(w.now) || near.Epoch < far.Epoch && !far.Planned && !far.Unclaimed {
 		return netip.AddrPort{}
 	}

@@ -56,7 +56,7 @@ func TestALinkBetweenSitesThatFlapsCostsOneDecision(t *testing.T) {
 	acrossSites(t, func(s *stage, a, b *end, east, west []*node) {
 		for range 3 {
 			s.cutSites(east, west)
-			s.talkFor(8*time.Second, 5*time.Second, a, b)
+			s.talkFor(8*time.Second, time.Second, a, b)
 			s.replaced(2)
 			for _, n := range slices.Concat(east, west) {
 				n.noAudioTo, n.noSignallingTo = nil, nil
@@ -104,5 +104,42 @@ func TestTheEndsLeaveAddressesThatCannotLeaveTheirSite(t *testing.T) {
 		s.talkFor(9*time.Second, map[FaultKind]time.Duration{Crash: 2 * time.Second, Drain: 200 * time.Millisecond}[l.kind], a, b)
 		s.recovers()
 		s.hangUp(b, a)
+	})
+}
+
+func TestACutBetweenTwoServersCostsHalfASecond(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, _, _ []*node) {
+		s.cutApart(s.nodeOf(a), s.nodeOf(b))
+		s.talkFor(10*time.Second, 500*time.Millisecond, a, b)
+		s.replaced(1)
+		s.recovers()
+	})
+}
+
+// Whichever site has the addresses loses its uplink just after the other has got its own back.
+func TestASiteThatWasCutOffTakesOverWhenTheOtherIs(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, _, _ []*node) {
+		for range 4 {
+			working := s.nodeOf(a).site()
+			s.world.faults.unheard, s.world.faults.unhearing = working, working
+			s.talkFor(7*time.Second, 5*time.Second, a, b)
+			s.world.faults.unheard, s.world.faults.unhearing = nil, nil
+			s.pause(500 * time.Millisecond)
+		}
+	})
+}
+
+// The other site's short cut sends the addresses back to one whose uplink is still dead.
+func TestATryOfADeadUplinkIsShort(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, east, west []*node) {
+		f := &s.world.faults
+		f.unheard, f.unhearing = east, east
+		s.talkFor(7*time.Second, 5*time.Second, a, b)
+		s.talkFor(40*time.Second, 2*time.Second, a, b)
+		f.unheard, f.unhearing = slices.Concat(east, west), slices.Concat(east, west)
+		s.pause(4 * time.Second)
+		f.unheard, f.unhearing = east, east
+		s.talkFor(10*time.Second, 5*time.Second, a, b)
+		f.unheard, f.unhearing = nil, nil
 	})
 }

@@ -17,6 +17,8 @@ const (
 	sliceTime, sliceCount = 500 * time.Millisecond, 3
 	badShare, badCount    = 0.2, 14
 	goodRun               = 20
+	// A link is silent once its last silentCount probes or more are overdue, the first of them by silentAfter.
+	silentCount, silentAfter = 3, 180 * time.Millisecond
 )
 
 // Meter judges a link by which probes are answered. Times are monotonic. The zero Meter has a good link.
@@ -62,6 +64,20 @@ func (m *Meter) Answered(number uint32, now time.Duration) {
 
 // RoundTrip returns the shortest of the latest round trips. A link that has fallen silent keeps its last.
 func (m *Meter) RoundTrip() time.Duration { return min(m.trip, lostAfter) }
+
+// Silent reports whether the link has just now stopped answering. That is known sooner than that it is bad, and proves less.
+func (m *Meter) Silent(now time.Duration) bool {
+	overdue, longest := 0, time.Duration(0)
+	for _, p := range slices.Backward(m.probes) {
+		if p.answered {
+			break
+		}
+		if longest = now - p.sent - m.RoundTrip(); longest > BriskProbes {
+			overdue++
+		}
+	}
+	return overdue >= silentCount && longest >= silentAfter
+}
 
 // Reset forgets what has been measured, as after a time in which this server could not send.
 func (m *Meter) Reset() { m.probes, m.bad = m.probes[:0], false }

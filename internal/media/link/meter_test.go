@@ -72,3 +72,22 @@ func TestLightLossAndShortOutagesAreNoFault(t *testing.T) {
 		t.Errorf("a good link got %d probes in 10 s", sent)
 	}
 }
+
+func TestALinkIsSilentSoonAfterItsCutAndNotForALostProbe(t *testing.T) {
+	const trip, calm, step = 70 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond
+	for cut := 2 * time.Second; cut < 2*time.Second+calm; cut += step {
+		var m Meter
+		echoes, now := map[time.Duration]uint32{}, time.Duration(0)
+		for ; !m.Silent(now) && now < time.Minute; now += step {
+			if number, due := m.Probe(now, calm); due && number%7 > 1 && now+trip/2 < cut || due && now < time.Second {
+				echoes[now+trip] = number
+			}
+			if number, comes := echoes[now]; comes {
+				m.Answered(number, now)
+			}
+		}
+		if now < cut || now > cut+350*time.Millisecond {
+			t.Errorf("cut at %v, and silent at %v", cut, now)
+		}
+	}
+}

@@ -28,6 +28,7 @@ type prober struct {
 	next  time.Duration // Of the next round. Only the first thread uses it.
 	// longest is the longest round trip, as of the last Vitals.
 	longest atomic.Int64
+	ways    atomic.Pointer[ways]
 }
 
 type probed struct {
@@ -62,6 +63,7 @@ func (w *worker) probe() {
 			w.sendProbe(to, link.Probe, number, link.MaxPacket)
 		}
 	}
+	w.findWays()
 }
 
 func (w *worker) sendProbe(to link.Peer, kind link.Kind, number uint32, size int) {
@@ -104,7 +106,7 @@ func (r *Relay) Vitals() media.Vitals {
 	for inc, meter := range r.prober.peers {
 		longest = max(longest, meter.RoundTrip())
 		loss, bad := meter.Judge(r.now())
-		vitals.Links[inc] = media.LinkQuality{Loss: loss, RoundTrip: meter.RoundTrip(), Bad: bad, PeerStarved: meter.starved}
+		vitals.Links[inc] = media.LinkQuality{Loss: loss, RoundTrip: meter.RoundTrip(), Bad: bad, Silent: meter.Silent(r.now()), PeerStarved: meter.starved}
 	}
 	r.prober.longest.Store(int64(longest))
 	return vitals

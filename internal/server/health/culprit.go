@@ -31,6 +31,8 @@ func working(view *cluster.View) map[ident.Incarnation]int {
 type verdict struct {
 	culprits group
 	peer     ident.Incarnation
+	// certain says that each of the servers that stay has found that nothing passes to any culprit.
+	certain bool
 }
 
 // badLink is a fault that one working server has published about another.
@@ -115,7 +117,7 @@ func cover(view *cluster.View, held map[ident.Incarnation]int, links []badLink) 
 				compareFlags(x.Draining, y.Draining), cmp.Compare(held[b], held[a]), cmp.Compare(a, b),
 			)
 		})
-		culprits = append(culprits, verdict{group{worst}, slices.Min(slices.Collect(maps.Keys(against[worst])))})
+		culprits = append(culprits, verdict{culprits: group{worst}, peer: slices.Min(slices.Collect(maps.Keys(against[worst])))})
 		// That it has found another starved stays true without it.
 		links = slices.DeleteFunc(links, func(l badLink) bool { return l.Peer == worst || l.from == worst && l.Fault != cluster.PeerStarved })
 	}

@@ -51,6 +51,8 @@ type LinksConfig struct {
 	Raise     func(trouble.Kind, string)
 	// Patience is how long a stalled server is waited for. Its links look dead for as long.
 	Patience time.Duration
+	// Reported reports whether the grantors have found that a server's lease has run out.
+	Reported func(ident.Incarnation) bool
 }
 
 // Links finds and names the server's bad links, and replaces the servers that findCulprit names.
@@ -60,6 +62,7 @@ type Links struct {
 	judged      *cluster.View
 	verdict     verdict
 	blamedSince time.Time
+	late        bool // As of the last Check.
 	// unconnected has the servers that cannot be connected to, each with when that was found.
 	unconnected map[ident.Incarnation]time.Time
 }
@@ -97,20 +100,29 @@ func (l *Links) Check() {
 		l.Entry.TroubledAt = l.Now()
 	}
 	l.Entry.Links = health
-	l.replace(vitals.Late)
+	l.late = vitals.Late
+	l.replace()
+}
+
+// NoteView does not wait for the next Check, since a cut between sites is silence.
+func (l *Links) NoteView() {
+	if l.Outages.Leased() && l.View.Live(l.Self) && len(l.View.Servers[l.Self].Health.Links) > 0 {
+		l.replace()
+	}
 }
 
 // assess returns what there is to publish.
 func (l *Links) assess(vitals Vitals) (health cluster.LinkHealth) {
-	troubled := func(q media.LinkQuality) bool { return q.Bad || q.PeerStarved }
+	troubled := func(q media.LinkQuality) bool { return q.Bad || q.PeerStarved || q.Silent }
 	if len(vitals.Unconnected) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(vitals.Links)), troubled) {
 		return health
 	}
 	workers := working(l.View)
+	severed := severedSites(l.View, l.Self, workers, func(inc ident.Incarnation) bool { return vitals.Links[inc].Silent && !l.Reported(inc) })
 	for _, peer := range slices.Sorted(maps.Keys(workers)) {
 		quality, fault := vitals.Links[peer], cluster.LinkFault("")
 		switch {
-		case quality.Bad && quality.Loss >= deadLoss:
+		case quality.Bad && quality.Loss >= deadLoss, severed[l.View.Servers[peer].Place.Site]:
 			fault = cluster.NoAudio
 		case quality.PeerStarved:
 			fault = cluster.PeerStarved
@@ -168,9 +180,9 @@ func (l *Links) name(vitals Vitals, health cluster.LinkHealth) {
 	}
 }
 
-// replace fences the culprits once they have been the same for settleTime. A server that is late itself leaves that
-// to others: if all are, the cause is common.
-func (l *Links) replace(late bool) {
+// replace fences the culprits once they have been the same for settleTime, or at once if no finding can change that. A server
+// that is late itself leaves that to others: if all are, the cause is common.
+func (l *Links) replace() {
 	if l.judged != l.View {
 		next := findCulprit(l.View)
 		if !slices.Equal(next.culprits, l.verdict.culprits) {
@@ -179,7 +191,11 @@ func (l *Links) replace(late bool) {
 		l.judged, l.verdict = l.View, next
 	}
 	culprits, peer := l.verdict.culprits, l.View.Servers[l.verdict.peer]
-	if culprits == nil || slices.Contains(culprits, l.Self) || late || l.Now().Sub(l.blamedSince) < l.Allow(max(settleTime, l.Patience), 2) || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
+	wait := l.Allow(max(settleTime, l.Patience), 2)
+	if l.verdict.certain {
+		wait = l.Patience
+	}
+	if culprits == nil || slices.Contains(culprits, l.Self) || l.late || l.Now().Sub(l.blamedSince) < wait || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
 		return
 	}
 	var fences []cluster.Server

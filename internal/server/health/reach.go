@@ -28,6 +28,9 @@ const (
 	maxFar = 1 << 15
 	// arrivalTime is how long the network may take to follow an address that has been announced.
 	arrivalTime = time.Second
+	// A server that was cut off, and has yet to show that it is no longer, keeps calls silent while it finds out. So it
+	// waits only retryArrival, and sends retryProbes at a time.
+	retryArrival, retryProbes = 400 * time.Millisecond, 4
 )
 
 // Addresses are the service addresses that the server holds.
@@ -155,7 +158,7 @@ func (r *Reach) touched() {
 		r.replace()
 	}
 	r.tested, r.unanswered, r.touchedAt = true, nil, r.Now()
-	r.survey.rounds, r.survey.limit, r.asideFor = 0, 0, 0
+	r.survey.rounds, r.survey.limit, r.asideFor, r.Entry.Tries = 0, 0, 0, 0
 	clear(r.awaited)
 	r.find(cluster.InTouch)
 }
@@ -206,24 +209,35 @@ func (r *Reach) Probe() {
 	if len(r.unanswered) < cutOffProbes && (len(r.unanswered) > 0 || !r.tested || asked) {
 		rest = 0
 	}
-	if w := r.askNext(mustAnswer, rest); w != nil && r.arrived(w.flow.Local.Addr()) {
-		if !r.tested && len(r.unanswered) == 0 {
-			r.touchedAt = r.Now()
-		}
-		r.unanswered = append(r.unanswered[max(0, len(r.unanswered)-maxTargets):], w.flow.Remote)
-	}
+	r.askCounting(mustAnswer, rest)
 	r.askNext(func(w *target) bool { return !mustAnswer(w) }, probeRest)
+}
+
+// askCounting sends a round's probes whose silence counts.
+func (r *Reach) askCounting(mustAnswer func(*target) bool, rest time.Duration) {
+	probes, arrival := 1, arrivalTime
+	if !r.tested && r.Entry.ProbesWork && (r.WasCutOff || r.asideFor > 0) {
+		probes, arrival = retryProbes, retryArrival
+	}
+	for range probes {
+		if w := r.askNext(mustAnswer, rest); w != nil && r.arrived(w.flow.Local.Addr(), arrival) {
+			if !r.tested && len(r.unanswered) == 0 {
+				r.touchedAt = r.Now()
+			}
+			r.unanswered = append(r.unanswered[max(0, len(r.unanswered)-maxTargets):], w.flow.Remote)
+		}
+	}
 }
 
 // sendsFrom is false for an address that the server only keeps in the store, as it does another's fixed one.
 func (r *Reach) sendsFrom(ip netip.Addr) bool { return r.Addresses.Holds(ip) && r.View.Reachable(ip) }
 
 // arrived reports whether answers to the address can be expected here.
-func (r *Reach) arrived(ip netip.Addr) bool {
+func (r *Reach) arrived(ip netip.Addr, after time.Duration) bool {
 	if !r.Drawn(ip) {
 		r.travelling[ip] = r.Now()
 	}
-	return min(r.Now().Sub(r.travelling[ip]), r.Now().Sub(r.Addresses.InheritedAt(ip))) > arrivalTime
+	return min(r.Now().Sub(r.travelling[ip]), r.Now().Sub(r.Addresses.InheritedAt(ip))) > after
 }
 
 // judgeReach tells the cluster whether the server is cut off.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -41,7 +42,9 @@ func (r *Reach) NoteView() {
 	for _, server := range r.View.SortedServers() {
 		r.Entry.ProbesWork = r.Entry.ProbesWork || server.ProbesWork
 		if server.Ends.Silent() && !server.Fenced && server.Standing != cluster.Unanswered && server.Incarnation != r.Self {
-			r.requesters = append(r.requesters, server)
+			if r.requesters = append(r.requesters, server); !r.tested {
+				r.Entry.Tries = max(r.Entry.Tries, min(server.Tries, math.MaxUint8-1))
+			}
 		}
 	}
 	if r.askedSince = cmp.Or(r.askedSince, r.Now()); len(r.requesters) == 0 {
@@ -51,7 +54,8 @@ func (r *Reach) NoteView() {
 
 // heedRequesters reports whether there are any. A server with no target cannot show that it would do better, but is
 // worth a try if only one asks: when several do, the fault is more likely beyond them all. One that has
-// only just failed that try itself waits, or standbys would replace each other for as long as the way is cut for all.
+// only just failed that try itself does so a few times more, and then waits, or idle servers would replace each other for
+// as long as the way is cut for all.
 func (r *Reach) heedRequesters(hasTarget bool) bool {
 	self := r.View.Servers[r.Self]
 	// The servers of one other site, or beyond a cut, may share an uplink that this one does not need. So they count as one.
@@ -61,7 +65,8 @@ func (r *Reach) heedRequesters(hasTarget bool) bool {
 	if len(r.requesters) > 1 && slices.ContainsFunc(r.requesters, unrelated) {
 		r.severalAskedAt = r.Now()
 	}
-	if !hasTarget && self.Standing != cluster.Unfit && (self.Standing == cluster.Steady || !r.WasCutOff) && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
+	worthATry := self.Standing == cluster.Steady || !r.WasCutOff || slices.ContainsFunc(r.requesters, cluster.Server.NeedsAnyRelief)
+	if !hasTarget && self.Standing != cluster.Unfit && worthATry && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
 		r.replace()
 	}
 	return len(r.requesters) > 0

@@ -28,7 +28,33 @@ func findSplit(view *cluster.View, held map[ident.Incarnation]int, links []badLi
 	if a.strands(view, held) { // Its phones would lose every call, and not only those that cross.
 		return verdict{}
 	}
-	return verdict{a, b[0]}
+	return verdict{a, b[0], len(a)+len(b) == len(held) && b.hearNone(view, a)}
+}
+
+// severedSites returns the other sites of which every working server is silent, while none in the server's own is. One
+// silent server may only have stalled, but a whole site's do not stall together and keep their leases.
+func severedSites(view *cluster.View, self ident.Incarnation, workers map[ident.Incarnation]int, silent func(ident.Incarnation) bool) map[string]bool {
+	all, quiet := map[string]int{}, map[string]int{}
+	for inc := range workers {
+		site := view.Servers[inc].Place.Site
+		if all[site]++; inc != self && silent(inc) {
+			quiet[site]++
+		}
+	}
+	severed := map[string]bool{}
+	for site, n := range quiet {
+		severed[site] = n == all[site] && n > 1 && quiet[view.Servers[self].Place.Site] == 0
+	}
+	return severed
+}
+
+// hearNone reports whether each of the group has published that no audio passes to any of the others.
+func (g group) hearNone(view *cluster.View, others group) bool {
+	return !slices.ContainsFunc(g, func(inc ident.Incarnation) bool {
+		return slices.ContainsFunc(others, func(other ident.Incarnation) bool {
+			return !slices.Contains(view.Servers[inc].Health.Links, cluster.BadLink{Peer: other, Fault: cluster.NoAudio})
+		})
+	})
 }
 
 // sides returns two groups with a bad link between each two servers of different groups, and none within one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -24,9 +25,11 @@ type Findings struct {
 	// Links is what Links has measured, and TroubledAt when that last may have been this server's fault.
 	Links      cluster.LinkHealth
 	TroubledAt time.Time
-	// Ends and ProbesWork are Reach's. RetryAt is when a server that is drained as Unanswered tries again.
+	// Ends, ProbesWork and Tries, those of the holders before it, are Reach's.
+	// RetryAt is when a server that is drained as Unanswered tries again.
 	Ends       cluster.Ends
 	ProbesWork bool
+	Tries      uint8
 	RetryAt    time.Time
 	// FaultSince is zero while Serving finds no fault. For Rest after it has given an address up, the server wants none.
 	FaultSince, GaveUpAt time.Time
@@ -56,6 +59,9 @@ func (e *Entry) Publish() {
 	was := e.View.Servers[e.Self]
 	self := e.View.Locate(was, e.Located)
 	self.Ends, self.ProbesWork = e.Ends, e.ProbesWork
+	if self.Tries = 0; e.Ends.Silent() && e.View.Level >= level.Two {
+		self.Tries = e.Tries + 1
+	}
 	// Hints only grow while the links are the same, since each write spoils a fence that is on its way.
 	if found, had := e.Links, was.Health; !was.Standing.SetAside() && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
 		self.Health = found
@@ -82,9 +88,10 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 	limpsLess := func(s cluster.Server) bool {
 		return s.Stays() && (s.Standing != cluster.Limping || s.Incarnation < self.Incarnation)
 	}
+	doesBetter := func(s cluster.Server) bool { return s.Relieves() && !s.NeedsAnyRelief() }
 	faulty, rested := !f.FaultSince.IsZero(), now.Sub(f.GaveUpAt)
 	switch was := self.Standing; {
-	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt)) && another(cluster.Server.Relieves),
+	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt)) && another(doesBetter),
 		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && another(cluster.Server.Sound) && !holdsAny(view, self.Incarnation),
 		was == cluster.Limping && calm < max(steadyAfter, limpingProof) && another(limpsLess),
 		was == cluster.Unfit && (faulty || !f.Stored): // One that joins as unfit follows an incarnation whose writes hung.

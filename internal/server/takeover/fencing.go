@@ -51,6 +51,11 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	}
 }
 
+// IsReported reports whether the grantors have lately said that a server's lease has run out.
+func (t *Takeover) IsReported(inc ident.Incarnation) bool {
+	return t.Now().Sub(t.reported[inc].at) < reportLifetime && !t.reported[inc].asked
+}
+
 // planWithout returns the plan that follows if a server is fenced with all the others that are suspected or reported, as
 // when a rack or a site is lost.
 func (t *Takeover) planWithout(inc ident.Incarnation) *plan.Plan {

@@ -193,7 +193,7 @@ func (l *Links) replace() {
 	culprits, peer := l.verdict.culprits, l.View.Servers[l.verdict.peer]
 	wait := l.Allow(max(settleTime, l.Patience), 2)
 	if l.verdict.certain {
-		wait = l.Patience
+		wait = l.Patience.Truncate(ProbeEvery)
 	}
 	if culprits == nil || slices.Contains(culprits, l.Self) || l.late || l.Now().Sub(l.blamedSince) < wait || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
 		return

@@ -119,23 +119,28 @@ func (a *arrival) serve(c *stream, secure *tlsrecord.Conn) (wanted bool) {
 // network followed the address, and then waits for up to as long again.
 func awaitBackOff(c *stream, heard clock.Boot) {
 	if c.site.drawn() {
-		time.AfterFunc(min(clock.BootNow().Sub(heard), longestBackOff), func() { watchForGap(c, 1) })
+		time.AfterFunc(min(clock.BootNow().Sub(heard), longestBackOff), func() { watchForGap(c, heard, 1, 0) })
 	} else if c.site.ctx.Err() == nil {
 		time.AfterFunc(time.Second, func() { awaitBackOff(c, heard) })
 	}
 }
 
-// watchForGap resets a connection whose last holder acknowledged bytes that no mark has, as one can
-// that lacks the kernel's gate or has much to send. Nobody has them any more.
-func watchForGap(c *stream, check int) {
+// watchForGap resets a connection whose last holder acknowledged bytes that no mark has, as one can that lacks the
+// kernel's gate. Nobody has them any more. A peer that does not answer a probe is out of reach, and so backing off further.
+// before is how many segments had come when the last was sent.
+func watchForGap(c *stream, heard clock.Boot, check int, before uint32) {
 	time.AfterFunc(gapCheckEvery, func() {
+		segments := c.wire.info().Segs_in
 		switch misses := c.wire.missesBytes(); {
-		case c.isOpen() && c.site.t.excusesPeers():
-			watchForGap(c, check)
+		case !c.isOpen() || c.site.ctx.Err() != nil:
+		case c.site.t.excusesPeers():
+			watchForGap(c, heard, check, segments)
 		case misses && check > 1:
 			c.resetForGap()
-		case check < gapChecks && c.wire.read.Load() == 0 && c.site.ctx.Err() == nil:
-			watchForGap(c, check+1)
+		case check > 1 && segments == before:
+			awaitBackOff(c, heard)
+		case check < gapChecks && c.wire.read.Load() == 0:
+			watchForGap(c, heard, check+1, segments)
 		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"stayline/internal/sip/connection"
 )
 
 // takeOverSlowly has the network follow the address only after a move's time. It returns when it has.
@@ -51,5 +53,27 @@ func TestACallThatAPhoneHeldBackThroughAnyTakeoverIsHastenedAndDated(t *testing.
 		if age := time.Since(p.awaitRequest().at); age < heldFor-time.Second {
 			t.Errorf("an INVITE from before the takeover counts as %v old", age)
 		}
+	})
+}
+
+func TestAPhoneThatIsCutOffFromItsHeirIsNotTakenForAGap(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		left, request := r.crash(), p.Register()
+		r.path.lose(p.port, phonesBytes)
+		p.send(request)
+		r.takeOver(left, func() {})
+		eventually(t, "the heir misses the request", func() bool {
+			c := r.streamOf(p.flow)
+			return c != nil && ask(c, (*connection.Machine).Suspected)
+		})
+		r.path.lose(p.port, everything)
+		time.Sleep(gapCheckEvery)
+		r.path.lose(p.port, phonesBytes) // It answers again, and its next try is far off.
+		time.Sleep(2 * gapCheckEvery)
+		r.path.lose(p.port, nil)
+		if c := r.streamOf(p.flow); c != nil {
+			hasten(c)
+		}
+		p.wantAnswered(request)
 	})
 }

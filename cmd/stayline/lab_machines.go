@@ -95,7 +95,7 @@ func labShareCommand() *cobra.Command {
 			}
 		}
 		orders := make(chan endpoint.Order)
-		go layout.OrderProbes(cmd.Context(), faults, *share, orders)
+		go layout.OrderProbes(cmd.Context(), s, faults, *share, orders)
 		if *piped {
 			go readOrders(cmd.InOrStdin(), orders)
 		}

@@ -171,7 +171,7 @@ func (h *harness) endFault(ctx context.Context, f *fault, injected injection) er
 
 // probe has the shares call the idle phones at the addresses that the fault's victims held.
 func (h *harness) probe(ctx context.Context, f *fault, addresses []netip.Addr) {
-	due := time.Unix(0, int64(f.at)).Add(site.ProbeAfter)
+	due := time.Unix(0, int64(f.at)).Add(site.ProbeAfter(h.Scenario))
 	if _, limited := h.Scenario.Pass[scenario.UnreachableRegistrations]; limited && due.After(h.runStart.Add(h.Scenario.Run.Duration())) {
 		h.notRun("unreachable_registrations: the run ends before the phones of %s's victims are due to be called", f.plan.ID)
 		return

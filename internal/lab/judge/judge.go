@@ -66,6 +66,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 	}
 	j.readHistory()
 	j.readFaults()
+	j.awaitMoves()
 	j.readCalls()
 
 	j.judgeLab()

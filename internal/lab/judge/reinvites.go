@@ -36,7 +36,7 @@ func (j *judge) judgeReinvites() {
 }
 
 func (j *judge) judgeEnd(c *call, e *end, heir tenure, before trace.Time, report *FaultReport) {
-	path, settled := e.pathAt(before), heir.from.Add(recovery)
+	path, settled := e.pathAt(before), heir.from.Add(j.scenario.Network.Overrun()+recovery)
 	local := func(from, to trace.Time) bool {
 		holds := func(ip netip.Addr) bool { return j.history.addresses[ip].during(from, to).allOf(heir.owner) }
 		return holds(path.Signal.Addr()) && holds(path.Anchor.Addr())

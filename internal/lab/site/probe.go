@@ -10,7 +10,7 @@ import (
 )
 
 // ProbeAfter is the time from a fault until its victims' idle phones are called.
-const ProbeAfter = 5 * time.Second
+func ProbeAfter(s *scenario.Scenario) time.Duration { return s.Network.Overrun() + 5*time.Second }
 
 // maxProbes is the most that are called for one fault.
 const maxProbes = 500

@@ -58,13 +58,13 @@ func (l *Layout) addressesOf(nodes []ident.NodeName) (addresses []netip.Addr) {
 }
 
 // OrderProbes orders one share's calls to the phones that began on each fault's victims, each at its time.
-func (l *Layout) OrderProbes(ctx context.Context, faults []Injected, share int, orders chan<- endpoint.Order) {
+func (l *Layout) OrderProbes(ctx context.Context, s *scenario.Scenario, faults []Injected, share int, orders chan<- endpoint.Order) {
 	for _, fault := range faults {
 		if !Probes(fault.Plan) {
 			continue
 		}
 		select {
-		case <-time.After(time.Until(fault.At.Add(ProbeAfter))):
+		case <-time.After(time.Until(fault.At.Add(ProbeAfter(s)))):
 		case <-ctx.Done():
 			return
 		}

@@ -18,3 +18,8 @@ Four other findings of those runs have been traced. A74 and A76 are [among the c
 In A78 a server that had been set aside got no work for 200 s after its link was mended. It named the trouble `starved`, and the manual's rule is that such a server waits until it gets 10 ms of a core within 100 ms. That was so, by reading; the run was not repeated.
 
 **Test.** `test/open/audit --seed 902`.
+
+## A reset of that kind, traced
+
+A healthy server did reset adopted connections in both of two runs in which it was cut off from its phones just after it had adopted them, one or two each time. A phone's bytes had been lost with the last holder, and the cut made its TCP back off further. When it answered a probe again, the heir took the missing bytes for a `gap`.
+The heir now starts its wait anew whenever a probe goes unanswered. `TestAPhoneThatIsCutOffFromItsHeirIsNotTakenForAGap` failed before. Whether run 902 was this cannot be known without its logs.

@@ -1,9 +1,12 @@
-# With slow disks, the loss of a server makes a phone or two of other servers reconnect
+# With slow disks, the loss of a server made a phone or two of other servers reconnect
 
-**Open.**
+**How it showed.** Two of three members take 2 s for each sync, and a server is lost. In about one run in four, one of 2,000 phones reconnected though its server was healthy, 17 to 20 s after the loss. It had been over 100 in every run.
 
-**How it shows.** Two of three members take 2 s for each sync, and a server is lost. In about one run in four, one of 2,000 phones reconnects though its server is healthy, 17 to 20 s after the loss. It used to be over 100 in every run.
+**Cause.** No server had reset anything. The phone that was traced had sent a REFER, whose response waited for several saves in a row, and gave its connection up after 10 s of silence. Its call had been the lost server's, and the heir's phones were waiting too: [for 16 s](far-backups.md#slow-disks).
 
-**Cause.** Not found. No server logs a reset. [What was tried](far-backups.md#slow-disks) removed the waits for a read and for a second write.
+**Fix.** A request on a connection that has had no response for 3.5 s gets 100 Trying (RFC 4320 §4.1), unless the phone is being sent something else. An INVITE gets only a line end. A 100 would stop its timer, and the transport cannot promise that a call will answer.
+The request stays in the mark, so an heir still handles it.
 
-**Test.** `BYSTANDERS=1 test/repro/gray-slow-disks-stall-takeover`.
+**A wrong turn.** A 100 Trying had been built before and thrown away, since phones still reconnected with it. The heir's wait was then still there, and no 100 could leave in it.
+
+**Test.** `TestAPhoneHearsThatItsRequestWaitsAndAnHeirStillAnswersIt`, and `BYSTANDERS=1 test/repro/gray-slow-disks-stall-takeover`.

@@ -66,7 +66,7 @@ So from level 1 a holder goes on without one backup as soon as that is fenced, w
 The price is one case that used to be adopted: the holder and all backups but one have crashed, and that one is fenced.
 
 The heir's 16 s were then traced to four writes in a row, of 4 s each: one that was in flight, its write of the address, a roster that failed since that had changed the address's revision, and the roster again. Its phones gave up after 10 s.
-From level 2 the roster does not depend on the address. An address leaves its holder either by a fence, after which none of the holder's writes applies, or by the holder's own write, which now also changes a key of its own. The roster depends on that key, and goes beside the write of the address.
+From level 2 the roster does not depend on the address. An address leaves its holder either by a fence, after which none of the holder's writes applies, or by the holder's own write, which now also changes a key of its own. The roster depends on that key, and goes beside the write of the address. The heir's phones then waited 2.2 and 4.0 s in two runs.
 
 | Option | Why not |
 |---|---|
@@ -74,4 +74,4 @@ From level 2 the roster does not depend on the address. An address leaves its ho
 | No condition, and rely on the order of one session's writes | The roster is submitted from another goroutine, which could come after the address had been given away. |
 | Go on with the last holder's backups, and write nothing | One that cannot be reached could later offer older marks. Only the store can strike it out. |
 
-Before that, one phone still reconnected in two of twelve runs, 17 to 20 s after the loss. No server logged a reset. We guessed at a request without a response for 10 s, and built a 100 Trying after 3.5 s (RFC 4320). One phone then reconnected in two of six runs, about 1 s after the disks had recovered. So that was not kept, and the cause is not known.
+Before that, one phone still reconnected in two of twelve runs, 17 to 20 s after the loss. No server logged a reset. We guessed at a request without a response for 10 s, and built a 100 Trying after 3.5 s (RFC 4320). One phone then reconnected in two of six runs, about 1 s after the disks had recovered. So that was not kept then. [It was right](bug-slow-disks-reconnect-a-bystander.md).

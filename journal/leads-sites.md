@@ -4,11 +4,10 @@ None of these is traced. Most were seen on a crowded machine.
 
 | Lead | Seen |
 |---|---|
-| `gray-slow-disks-stall-takeover` broke P1, with up to 43 calls lost. An heir once sent nothing new on its connections for 16 s. | 5 of 18 runs |
+| `gray-slow-disks-stall-takeover` broke P1, with up to 43 calls lost. | 5 of 18 runs |
 | A passing run of that script had a wrong bill and a missing re-INVITE. | Once |
 | A server that tries a dead uplink again silences its calls for about 3.7 s each time. | |
 | Sites with ARP behind routers stay silent across a cut. | |
 | After the leader's site is lost, fences commit up to 700 ms after the election. `store/etcd/hedge.go` is suspected. | |
 | With slow hooks `silent_ms` is up to 2.1 s too long. | |
-| With moves of 20 s, a call that was answered during one was billed 20 s short without a doubt. | Once, before such answers got a doubt; not run again |
 | In a roll from fcf2955, the webhook's records differed from the listed ones in `doubt_ms`. | 13 records |

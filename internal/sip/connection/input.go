@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	handleTime = 100 * time.Millisecond
 	// repeatTime is the age up to which an heir passes such a message on again.
 	repeatTime = 5 * time.Second
+	// TryingAfter is when a request without a response is due a provisional one (RFC 4320 §4.1).
+	TryingAfter = 3500 * time.Millisecond
 	// maxUnhandled is in bytes. Past it the oldest messages go.
 	maxUnhandled = 48 << 10
 )
@@ -38,6 +41,8 @@ type delivery struct {
 	sip.Label
 	data []byte
 	at   clock.Boot
+	// overdue says that Overdue has returned it.
+	overdue bool
 }
 
 // lives returns how long it is kept here, and up to what age an heir passes it on.
@@ -73,7 +78,7 @@ func (m *Machine) Deliver(now clock.Boot, label sip.Label, data []byte, age time
 	in := &m.in
 	m.proof, m.marks.stale, in.registering = max(m.proof, heardFrom), true, in.registering || label.Requests(sipgo.REGISTER)
 	in.expire(now)
-	in.unhandled = append(in.unhandled, delivery{label, data, now.Add(-age)})
+	in.unhandled = append(in.unhandled, delivery{Label: label, data: data, at: now.Add(-age)})
 	size := 0
 	for i, d := range slices.Backward(in.unhandled) {
 		if size += len(d.data); size > maxUnhandled {
@@ -85,6 +90,27 @@ func (m *Machine) Deliver(now clock.Boot, label sip.Label, data []byte, age time
 
 // Registering reports whether a REGISTER has had no answer.
 func (m *Machine) Registering() bool { return m.in.registering }
+
+// Overdue returns, once each, the requests of a marked peer that have had no response for TryingAfter, and how soon to ask
+// again, or 0. A peer that is owed other bytes will hear something anyway.
+func (m *Machine) Overdue(now clock.Boot) (requests [][]byte, next time.Duration) {
+	if m.phase != Open || !m.marks.made {
+		return nil, 0
+	}
+	for i := range m.in.unhandled {
+		d := &m.in.unhandled[i]
+		switch left := TryingAfter - now.Sub(d.at); {
+		case d.Status != 0 || d.Method == sipgo.ACK || d.overdue:
+		case left > 0:
+			next = min(cmp.Or(next, left), left)
+		default:
+			if d.overdue = true; !m.Owed() && len(m.out.unstaged()) == 0 {
+				requests = append(requests, d.data)
+			}
+		}
+	}
+	return requests, next
+}
 
 func (in *input) answer(by sip.Label) {
 	in.unhandled = slices.DeleteFunc(in.unhandled, func(d delivery) bool { return d.Status == 0 && by.Status != 0 && d.Transaction == by.Transaction })

@@ -129,6 +129,9 @@ func (r *reader) receive(data []byte) {
 	if c.marker.schedule(); c.name != "" && label.Status == 0 {
 		c.asked = append(c.asked[max(0, len(c.asked)+1-maxAsked):], label.Transaction)
 	}
+	if label.Status == 0 {
+		c.awaitResponses()
+	}
 	if !c.site.open() {
 		// No ACK leaves either, so the peer backs off and holds back what follows. This one leaves as the gate opens.
 		c.writer.pong()

@@ -43,6 +43,8 @@ type stream struct {
 	marker marker
 	watch  watch
 	pulse  pulse
+	// responsesAwaited says that reassure is due.
+	responsesAwaited bool
 	// asked has the last requests on a stream that has a name.
 	asked []sip.Transaction
 }

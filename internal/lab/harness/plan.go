@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -79,8 +80,8 @@ func (h *harness) plan(ctx context.Context) ([]config.Node, error) {
 		h.namePlaces(nodes)
 	}
 	h.layout = &site.Layout{}
-	if h.AudioSample < 1 {
-		h.layout.AudioOn, h.layout.AudioSample = 1, h.AudioSample
+	if sample := min(h.AudioSample, cmp.Or(s.AudioSample, 1)); sample < 1 {
+		h.layout.AudioOn, h.layout.AudioSample = 1, sample
 		h.record(func(o *judge.Observed) { o.NotRun = append(o.NotRun, h.layout.NotRun()...) })
 	}
 	if h.network == nil {

@@ -120,14 +120,17 @@ func (j *judge) judgeBindings() {
 // judgeEarly takes a retry or reconnection, and the time at which its flow last registered.
 func (j *judge) judgeEarly(r *trace.Registration, confirmed trace.Time) {
 	// A phone learns late that its connection is gone, so its server's fault explains that until it has registered again.
-	explained := slices.ContainsFunc(j.faults, func(f *fault) bool {
+	cause := slices.IndexFunc(j.faults, func(f *fault) bool {
 		held := j.history.addresses[r.Server.Addr()].during(f.At, f.End)
 		return held.anyOn(f.affected) && f.At <= r.Started && confirmed <= max(f.End, f.Repaired).Add(recovery)
 	})
 	if j.population.Phones[r.Phone].Transport == scenario.UDP {
 		j.traffic.EarlyUDPRegisters++
 	}
-	if !explained {
+	if cause >= 0 && r.Reason == trace.Reconnect {
+		j.faults[cause].report.Reconnections++
+	}
+	if cause < 0 {
 		j.count(scenario.BystanderReregisters, "phone %d on %v at %v: %s", phoneIndex(r.Phone), r.Server, r.Started, r.Reason)
 	}
 }

@@ -77,6 +77,10 @@ type FaultReport struct {
 	EndsLeftAlone  int `json:"ends_left_alone"`
 	PhonesCalled   int `json:"phones_called"`
 	PhonesRang     int `json:"phones_rang"`
+	// Reconnections are those of its nodes' phones on TCP or TLS, as far as the run saw them.
+	Reconnections int `json:"reconnections"`
+	// NewCallsAfter is the time from the fault to the start of the last new call that was refused, or took over a second to ring.
+	NewCallsAfter float64 `json:"new_calls_after_ms"`
 	// Silence is over the ends of the calls hit: "all", "carrier", and phones by transport, with "_nat" or without.
 	Silence map[string]Spread `json:"silence_ms"`
 	// Phases gives the time from the fault until the last survivor had finished each phase of the takeover.

@@ -55,6 +55,9 @@ func (j *judge) judgeNewCalls() {
 		if c.Refused && !dropped && (c.Status != statusUnavailable || !during && !j.full(c.Started, decided)) && !j.deadAddress(c) {
 			j.count(scenario.WrongRefusals, "%v to %s through %v, started at %v: status %d at %v", c, c.Dialled, c.Server, c.Started, c.Status, decided)
 		}
+		if c.Refused && !dropped || c.Setup > time.Second {
+			j.noteHindered(c)
+		}
 		if dropped {
 			j.traffic.RingingDropped++
 		}
@@ -70,7 +73,18 @@ func (j *judge) judgeNewCalls() {
 		}
 	}
 	j.traffic.Setup = summarize(setups)
+	j.measured[scenario.SetupP50] = j.traffic.Setup.P50
 	j.measured[scenario.SetupP99], j.measured[scenario.RefusedShare] = j.traffic.Setup.P99, refused/max(offered, 1)
+}
+
+// noteHindered gives a call that was refused or slow to the latest fault in which it began.
+func (j *judge) noteHindered(c *call) {
+	for _, f := range slices.Backward(j.faults) {
+		if f.felt(c.Started, c.Started) {
+			f.report.NewCallsAfter = max(f.report.NewCallsAfter, millis(c.Started.Sub(f.At)))
+			return
+		}
+	}
 }
 
 // mayDrop reports whether a fault explains the loss of a call that rang: one of its victims owned the call or carried

@@ -149,6 +149,7 @@ func (s *Scenario) checkPopulation(c *checker) {
 
 func (s *Scenario) checkCalls(c *checker) {
 	within(c, "concurrent_calls", s.ConcurrentCalls, 0, MaxPhones)
+	within(c, "audio_sample", s.AudioSample, 0, 1)
 	within(c, "answer_ratio", s.AnswerRatio, 0.01, 1)
 	ordered(c, "ring_s", s.Ring, 0, maxSeconds)
 	ordered(c, "patience_s", s.Patience, 0.1, maxSeconds)

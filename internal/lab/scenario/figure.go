@@ -34,6 +34,7 @@ const (
 	SilenceP99   Figure = "silence_p99_ms"
 	SilenceWorst Figure = "silence_worst_ms"
 	BystanderGap Figure = "bystander_gap_ms"
+	SetupP50     Figure = "setup_p50_ms"
 	SetupP99     Figure = "setup_p99_ms"
 	RefusedShare Figure = "refused_share"
 	RecordError  Figure = "record_error_ms"
@@ -51,4 +52,4 @@ var PassFigures = []Figure{
 var ZeroUnlessLimited = []Figure{WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, LostMessages}
 
 // GoalFigures are only reported.
-var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP99, RefusedShare, RecordError}
+var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP50, SetupP99, RefusedShare, RecordError}

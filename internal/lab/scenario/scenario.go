@@ -51,14 +51,16 @@ type Scenario struct {
 	TrunkSecondRegister      SecondRegister `yaml:"trunk_second_register"`
 	TrunkReinvitesPerSecond  int            `yaml:"trunk_reinvites_per_s"` // 0 is no limit.
 
-	ConcurrentCalls int            `yaml:"concurrent_calls"`
-	AnswerRatio     float64        `yaml:"answer_ratio"`
-	Ring            Range[Seconds] `yaml:"ring_s"`
-	CallLength      CallLength     `yaml:"call_length"`
-	Patience        Range[Seconds] `yaml:"patience_s"`
-	CallMix         CallMix        `yaml:"call_mix"`
-	Actions         Actions        `yaml:"actions_per_call_minute"`
-	Quirks          QuirkShares    `yaml:"quirks"`
+	ConcurrentCalls int `yaml:"concurrent_calls"`
+	// AudioSample, unless zero, is the share of calls with audio among those that have no end on the first server.
+	AudioSample float64        `yaml:"audio_sample,omitempty"`
+	AnswerRatio float64        `yaml:"answer_ratio"`
+	Ring        Range[Seconds] `yaml:"ring_s"`
+	CallLength  CallLength     `yaml:"call_length"`
+	Patience    Range[Seconds] `yaml:"patience_s"`
+	CallMix     CallMix        `yaml:"call_mix"`
+	Actions     Actions        `yaml:"actions_per_call_minute"`
+	Quirks      QuirkShares    `yaml:"quirks"`
 
 	Bursts []Burst            `yaml:"bursts,omitempty"`
 	Faults []Fault            `yaml:"faults,omitempty"`

@@ -27,6 +27,9 @@ func (r *Report) Summary() string {
 		silence := f.Silence["all"]
 		line("%s %s %v at %.1f s: %d calls hit (%d owned), %d re-INVITEs, %d ends left alone, %d of %d phones rang; silence p50 %.0f, p99 %.0f, worst %.0f ms",
 			f.ID, f.Kind, f.Nodes, f.At, f.CallsHit, f.CallsOwned, f.Reinvites, f.EndsLeftAlone, f.PhonesRang, f.PhonesCalled, silence.P50, silence.P99, silence.Worst)
+		if f.NewCallsAfter > 0 || f.Reconnections > 0 {
+			line("    new calls were refused or slow until %.0f ms; %d reconnections", f.NewCallsAfter, f.Reconnections)
+		}
 		if len(f.Phases) > 0 {
 			line("    reported %.0f, lent %.0f, fenced %.0f, quiet %.0f, addresses %.0f, listed %.0f, claimed %.0f ms",
 				f.Phases["reported"], f.Phases["lent"], f.Phases["fenced"], f.Phases["quiet"], f.Phases["addresses"], f.Phases["listed"], f.Phases["claimed"])

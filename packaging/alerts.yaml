@@ -85,6 +85,25 @@ groups:
         expr: max(stayline_records_refused) > 0
         labels: {severity: ticket}
         annotations: {summary: "The webhook has refused call records; see `stayline refused list`"}
+      - alert: StaylineVoicemailRefused
+        expr: max(stayline_sounds_unavailable) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Callers cannot leave messages: no majority of members has a disk for sound that works and has room"}
+      - alert: StaylineSoundsFilling
+        expr: stayline_sounds_files > 0 and predict_linear(stayline_sounds_room_bytes[1d], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The room for sound files on {{ $labels.instance }} will be used up within a week"}
+      - alert: StaylineVoicemailStuck
+        expr: stayline_task_failing == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Voicemail is held up at {{ $labels.task }} on {{ $labels.instance }}"}
+      - alert: StaylineMailWaits
+        expr: max(min_over_time(stayline_voicemail_mails_waiting[30m])) > 0 and sum(increase(stayline_voicemail_mails_total{outcome="failed"}[30m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Voice messages have waited half an hour to be sent by e-mail"}
       - alert: StaylineNodeRestarted
         expr: changes(process_start_time_seconds{job="stayline"}[15m]) > 0
         labels: {severity: ticket}

@@ -11,11 +11,12 @@ import (
 )
 
 func init() {
+	var withoutVoicemail bool
 	clusterCommand(root, &cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, every call record and all voicemail", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
-			summary, err := backup.Save(cmd.Context(), client, args[0], recordProgress(cmd))
+			summary, err := backup.Save(cmd.Context(), client, args[0], !withoutVoicemail, recordProgress(cmd))
 			return printSummary(cmd, "saved", summary, err)
-		})
+		}).Flags().BoolVar(&withoutVoicemail, "without-voicemail", false, "leave out messages, greetings and whatever was set by phone")
 
 	var recordsOnly bool
 	clusterCommand(root, &cobra.Command{Use: "restore FILE", Short: "Load a backup into a new, empty cluster", Args: cobra.ExactArgs(1)},

@@ -186,3 +186,16 @@ func TestAMailIsSentOnceThroughFailuresAndTheLossOfItsSender(t *testing.T) {
 		t.Errorf("%d were sent in %d tries", count(&sent), count(&tries))
 	}
 }
+
+func TestAMemberThatHearsNoOtherDoesNotTakeItsFilesForLost(t *testing.T) {
+	s := newSite(t, nil)
+	s.members[2].stop()
+	s.call("acme").speak().confirm()
+	s.members[0].down.Store(true)
+	s.members[1].down.Store(true)
+	s.start(2)
+	s.await("it waits for the file", func() bool { return s.members[2].has("sounds_behind") || s.members[2].has("sounds_lost") })
+	if s.members[2].Lacks() == "" {
+		t.Error("it may vote")
+	}
+}

@@ -60,7 +60,7 @@ func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.N
 	template.Site, template.Rack = "", ""
 	switch {
 	case !template.Member:
-		template.Records = config.Records{}
+		template.Records, template.Sounds, template.Mail = config.Records{}, config.Sounds{}, config.Mail{}
 	case !like.Member:
 		return nil, errors.New("invite a member from a member, whose settings for records it needs")
 	}

@@ -24,7 +24,7 @@ type Summary struct {
 }
 
 // Save writes a backup of a running cluster. It calls progress now and then with what it has so far.
-func Save(ctx context.Context, client *api.Client, path string, progress func(Summary)) (Summary, error) {
+func Save(ctx context.Context, client *api.Client, path string, withVoicemail bool, progress func(Summary)) (Summary, error) {
 	identity, err := identify(ctx, client)
 	if err != nil {
 		return Summary{}, err
@@ -54,7 +54,7 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(Su
 			}
 			summary.count(progress)
 		}
-		if identity.Level >= level.Two {
+		if withVoicemail && identity.Level >= level.Two {
 			if err := summary.saveNotes(ctx, client, file, progress); err != nil {
 				return err
 			}

@@ -61,7 +61,8 @@ type answer[A any] struct {
 	err    error
 }
 
-// ask sends a request in the background. The channel must have room for the answer.
+// ask sends a request in the background. The channel must have room for the answer. Ending ctx early costs
+// the connection, and so a handshake.
 func ask[R, A any](ctx context.Context, c *Client, method probe.Method[R, A], member cluster.Member, wait time.Duration, request R, answers chan<- answer[A]) {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, wait)
@@ -148,12 +149,10 @@ func (c *Client) Save(ctx context.Context, file sounds.File, audio []byte) error
 // Join returns what has been recorded so far. Any majority has every chunk unless one of their disks was replaced
 // meanwhile, so it hears the other live members too unless that majority agree.
 func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	waiting := slices.Clone(c.Members())
 	answers, needed := make(chan answer[Recorded], len(waiting)), store.Majority(len(waiting))
 	for _, member := range waiting {
-		ask(ctx, c, AskChunks, member, 4*patience, id, answers)
+		ask(c.ctx, c, AskChunks, member, 4*patience, id, answers)
 	}
 	var chunks []sounds.Chunk
 	var counts []int
@@ -161,6 +160,8 @@ func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
 	var enough <-chan time.Time
 	for len(waiting) > 0 {
 		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		case <-enough:
 			waiting = nil
 		case a := <-answers:
@@ -184,14 +185,18 @@ func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
 		return nil, noMajority(failures)
 	}
 	if audio := sounds.Join(chunks); len(audio) > 0 {
-		return audio, ctx.Err()
+		return audio, nil
 	}
 	return nil, sounds.ErrEmpty
 }
 
 // Load returns a file's contents, or sounds.ErrMissing if every member says that it has none.
 func (c *Client) Load(ctx context.Context, file sounds.File) ([]byte, error) {
-	return c.LoadFrom(ctx, c.Members(), file)
+	members := c.Members()
+	if len(members) == 0 {
+		return nil, noMajority(nil)
+	}
+	return c.LoadFrom(ctx, members, file)
 }
 
 // LoadFrom is Load from some members. It asks one after another, the live ones first.
@@ -227,14 +232,18 @@ func (c *Client) LoadFrom(ctx context.Context, members []cluster.Member, file so
 	return nil, failure
 }
 
-// Count returns how many of some members answer an inquiry within a second, and as wanted.
-func (c *Client) Count(ctx context.Context, members []cluster.Member, inquiry Inquiry, wanted func(Standing) bool) (count int) {
-	for _, standing := range AskStanding.Each(ctx, c.Probe, members, time.Second, inquiry) {
-		if wanted(standing) {
-			if count++; count == store.Majority(len(members)) {
-				break
+// Agree reports whether a majority of some members answer an inquiry within a second, and as wanted.
+func (c *Client) Agree(members []cluster.Member, inquiry Inquiry, wanted func(Standing) bool) bool {
+	answers, needed := make(chan answer[Standing], len(members)), store.Majority(len(members))
+	for _, member := range members {
+		ask(c.ctx, c, AskStanding, member, time.Second, inquiry, answers)
+	}
+	for range members {
+		if a := <-answers; a.err == nil && wanted(a.value) {
+			if needed--; needed == 0 {
+				return true
 			}
 		}
 	}
-	return count
+	return false
 }

@@ -16,7 +16,6 @@ import (
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/client"
 	"stayline/internal/sounds/disk"
-	"stayline/internal/store"
 )
 
 // The troubles of the store for sound.
@@ -31,6 +30,8 @@ const (
 	probeEvery = time.Second
 	// stallTime is how long a disk may take before it counts as hung.
 	stallTime = 2 * time.Second
+	// openTime is the same for the first listing of the folder.
+	openTime = 30 * time.Second
 	// refuseAfter is how many rounds in a row must find no majority before new recordings are refused.
 	refuseAfter = 2
 )
@@ -68,10 +69,10 @@ func (h *health) problem() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
-	case h.probed.IsZero() && h.failure == nil:
-		return errNotOpen
-	case !h.probing.IsZero() && time.Since(h.probing) > stallTime:
+	case !h.probing.IsZero() && time.Since(h.probing) > stallTime && (!h.probed.IsZero() || time.Since(h.probing) > openTime):
 		return errHung
+	case h.probed.IsZero():
+		return errNotOpen
 	}
 	return h.failure
 }
@@ -134,8 +135,7 @@ func (w *watcher) round(ctx context.Context) error {
 	if w.show(ctx, refusing); err != nil || !w.Leads() {
 		return err
 	}
-	members := w.Client.Members()
-	if w.short++; w.Client.Count(ctx, members, client.Inquiry{}, func(s client.Standing) bool { return s.Takes }) >= store.Majority(len(members)) {
+	if w.short++; w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return s.Takes }) {
 		w.short = 0
 	}
 	note := notes.Note{Key: sounds.UnavailableKey}

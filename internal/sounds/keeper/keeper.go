@@ -23,7 +23,6 @@ import (
 	"stayline/internal/sounds/bucket"
 	"stayline/internal/sounds/client"
 	"stayline/internal/sounds/disk"
-	"stayline/internal/store"
 	"stayline/internal/store/replica"
 )
 
@@ -169,7 +168,7 @@ func (k *Keeper) HeldBy(ctx context.Context, members []cluster.Member) error {
 		return err
 	}
 	inquiry := client.Inquiry{Removal: fmt.Sprint(k.Client.Members(), members)}
-	if k.Client.Count(ctx, members, inquiry, func(s client.Standing) bool { return s.Whole }) < store.Majority(len(members)) {
+	if !k.Client.Agree(members, inquiry, func(s client.Standing) bool { return s.Whole }) {
 		return errors.New("waiting for a majority of the remaining members to hold every sound file, and to check them")
 	}
 	return nil

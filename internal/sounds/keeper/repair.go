@@ -4,30 +4,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/chore"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/disk"
+	"stayline/internal/store"
 )
 
 const (
 	// copiers each rest for as long as they work, which leaves the disk and the links to the logs.
 	copiers = 2
-	// behindGrace is how long a member that was whole may lack files and still count as whole. Its copy of a new file is
-	// often still on the way.
-	behindGrace = 5 * time.Second
 	// retryEvery is how often a member looks again at files that it could neither copy nor delete.
 	retryEvery = 2 * time.Second
 )
@@ -167,7 +162,6 @@ func (r *repairer) collect(ctx context.Context, folder *opened, held map[string]
 
 // copyAll returns how many of the files no live member has.
 func (r *repairer) copyAll(ctx context.Context, folder *opened, missing []sounds.File) (gone int, _ error) {
-	others := slices.DeleteFunc(slices.Clone(r.Client.Members()), func(m cluster.Member) bool { return m == r.Self || !r.Client.Alive(m) })
 	outcomes := make([]error, len(missing))
 	var next atomic.Int64
 	var group errgroup.Group
@@ -175,13 +169,10 @@ func (r *repairer) copyAll(ctx context.Context, folder *opened, missing []sounds
 		group.Go(func() error {
 			rest := chore.Share(ctx, 2)
 			for i := int(next.Add(1)) - 1; i < len(missing); i = int(next.Add(1)) - 1 {
-				var audio []byte
-				if audio, outcomes[i] = r.Client.LoadFrom(ctx, others, missing[i]); outcomes[i] == nil {
-					if err := folder.Put(ctx, missing[i], audio); err != nil {
-						return err
-					}
-					repaired.Inc()
+				if outcomes[i] = r.copy(ctx, folder, missing[i]); outcomes[i] == nil {
 					r.standing.copied()
+				} else if errors.Is(outcomes[i], disk.ErrFull) || errors.Is(outcomes[i], errAlone) {
+					return outcomes[i]
 				}
 				if !rest() {
 					return ctx.Err()
@@ -192,82 +183,38 @@ func (r *repairer) copyAll(ctx context.Context, folder *opened, missing []sounds
 	}
 	failure, logged := group.Wait(), map[string]bool{}
 	for i, outcome := range outcomes {
-		name := missing[i].Name()
-		if !errors.Is(outcome, sounds.ErrMissing) {
+		if name := missing[i].Name(); !errors.Is(outcome, sounds.ErrMissing) {
 			failure = cmp.Or(failure, outcome)
-		} else if page, err := r.Copy.Find(ctx, notes.Named(sounds.FilePrefix+name)); err != nil || len(page.Notes) > 0 { // Or it was deleted meanwhile.
-			if gone, logged[name] = gone+1, true; !r.logged[name] {
-				r.Log.Error("no live member has a sound copy of a file", "file", name)
-			}
+		} else if logged[name] = true; !r.logged[name] {
+			r.Log.Error("no live member has a sound copy of a file", "file", name)
 		}
 	}
 	r.logged = logged
-	return gone, failure
+	return len(logged), failure
 }
 
-// standing says whether the member holds every file that a live member does. The zero value does not know yet.
-type standing struct {
-	mu            sync.Mutex
-	missing, gone int
-	wholeAt       time.Time // When the last round that left it whole began.
-	behindSince   time.Time // Zero while it is whole.
-}
+var errAlone = errors.New("no majority of members is alive to copy sound files from")
 
-func (s *standing) found(at time.Time, missing int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.missing = missing; missing > s.gone && s.behindSince.IsZero() {
-		s.behindSince = at
+// copy returns sounds.ErrMissing if the file is still wanted, and the live members are a majority and all lack it.
+func (r *repairer) copy(ctx context.Context, folder *opened, file sounds.File) error {
+	if _, err := folder.Get(ctx, file); err == nil { // It has arrived since the folder was listed.
+		return nil
 	}
-}
-
-func (s *standing) copied() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.missing--
-}
-
-func (s *standing) finished(began time.Time, gone int, whole bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.gone = gone; whole {
-		s.missing, s.wholeAt, s.behindSince = 0, began, time.Time{}
+	listed := r.Client.Members()
+	others := slices.DeleteFunc(slices.Clone(listed), func(m cluster.Member) bool { return m == r.Self || !r.Client.Alive(m) })
+	if len(listed) == 0 || len(others)+1 < store.Majority(len(listed)) {
+		return errAlone
 	}
-}
-
-func (s *standing) counts() (missing, gone int, overdue bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.missing, s.gone, !s.behindSince.IsZero() && time.Since(s.behindSince) > behindGrace
-}
-
-func (s *standing) wholeSince(t time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.wholeAt.After(t) && s.behindSince.IsZero()
-}
-
-// Lacks says why the member may not vote yet, and is empty once it holds the files. A disk that is full or hung keeps
-// nobody from voting, since calls would pay for that. It raises a trouble, and holds up the removal of any member.
-func (k *Keeper) Lacks() string {
-	var used bool
-	_ = k.Copy.Look(func(s *ledger.State) { // The archive says if the ledger is not open.
-		used = s.Level() >= level.Two && len(ledger.Inspect(s, &ledger.FindNotes{Prefix: sounds.FilePrefix, Limit: 1}).Notes) > 0
-	})
-	missing, _, overdue := k.standing.counts()
-	switch problem := k.health.problem(); {
-	case !used || problem != nil && !errors.Is(problem, errNotOpen):
-		return ""
-	case overdue || missing > 0 && !k.standing.ever():
-		return fmt.Sprintf("it has %d sound files still to copy", missing)
-	case !k.standing.ever():
-		return "it has not compared its sound files with the ledger yet"
+	audio, err := r.Client.LoadFrom(ctx, others, file)
+	if errors.Is(err, sounds.ErrMissing) {
+		if page, unread := (ledger.Notebook{Log: r.Ledger}).Find(ctx, notes.Named(sounds.FilePrefix+file.Name())); len(page.Notes) == 0 {
+			return unread // Without an error, it was deleted meanwhile.
+		}
 	}
-	return ""
-}
-
-func (s *standing) ever() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !s.wholeAt.IsZero()
+	if err == nil {
+		if err = folder.Put(ctx, file, audio); err == nil {
+			repaired.Inc()
+		}
+	}
+	return err
 }

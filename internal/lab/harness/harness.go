@@ -157,7 +157,7 @@ func (h *harness) play(ctx context.Context) (err error) {
 	h.observer.Finish(ctx, h.client, h.Scenario, &final)
 	h.record(func(o *judge.Observed) {
 		o.History, o.Records, o.LiveCalls, o.Takeovers = final.History, final.Records, final.LiveCalls, final.Takeovers
-		o.DoubleBindings, o.Problems = final.DoubleBindings, append(o.Problems, final.Problems...)
+		o.DoubleBindings, o.Messages, o.Problems = final.DoubleBindings, final.Messages, append(o.Problems, final.Problems...)
 	})
 	return ctx.Err()
 }

@@ -61,6 +61,11 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 			observed.Records = append(observed.Records, record)
 		}
 	}
+	if s.CallMix.Voicemail > 0 {
+		time.Sleep(deliveryWait - archiveWait)
+		observed.Messages, err = messages(ctx, client, ours)
+		note("the messages", err)
+	}
 	observed.DoubleBindings, err = doubleBindings(ctx, client, population)
 	note("the registrations", err)
 	observed.Takeovers, err = client.Takeovers(ctx)

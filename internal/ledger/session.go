@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxInFlight is how many batches of one lane may wait for the log.
-	maxInFlight = 4
+	// maxInFlight is how many batches of one lane may wait for the log. Beyond freeInFlight each must be later than
+	// the last, which spreads them over a commit between sites.
+	maxInFlight, freeInFlight = 16, 4
 	// A batch follows another that is still in flight only when it is full or that one is late. Each costs the members
 	// a round of messages and a write to disk, so commands that come close together should share one.
 	fullBatch = 256 << 10
@@ -135,7 +136,15 @@ func (l *lane) push(request coded, done receiver) {
 
 func (l *lane) due(now time.Duration) bool {
 	inFlight := l.sent - l.answered
-	return len(l.unsent) > 0 && inFlight < maxInFlight && (inFlight == 0 || l.urgent || len(l.unsent) > 1 || now-l.sentAt >= lateAfter)
+	switch {
+	case len(l.unsent) == 0 || inFlight >= maxInFlight:
+		return false
+	case inFlight == 0 || l.urgent:
+		return true
+	case inFlight < freeInFlight:
+		return len(l.unsent) > 1 || now-l.sentAt >= lateAfter
+	}
+	return len(l.unsent) == 1 && now-l.sentAt >= lateAfter*time.Duration(inFlight-freeInFlight+2) // Full batches mean that the log lags.
 }
 
 func (l *lane) sendAndUnlock() {

@@ -40,6 +40,7 @@ type Shortcuts struct {
 	mu      sync.Mutex
 	opening opening
 	rivals  rivals
+	ledAt   time.Time
 	// While the election in which the member last voted is undecided, votedAt is when it did.
 	votedAt   time.Time
 	votedTerm uint64
@@ -194,11 +195,19 @@ func (s *Shortcuts) Hear(m *raftpb.Message) bool {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.GetTerm() >= s.votedTerm {
 			s.votedAt = time.Time{}
+			s.ledAt = time.Now()
 			clear(s.rivals.asked)
 		}
 	default:
 	}
 	return true
+}
+
+// LedAt returns when a leader was last heard.
+func (s *Shortcuts) LedAt() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledAt
 }
 
 // Requests returns the recent requests for a pre-vote. Raft ignores those that come before it has forgotten its leader,

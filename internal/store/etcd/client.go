@@ -17,6 +17,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/level"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 	"stayline/internal/store/probe"
@@ -71,7 +72,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:  config,
 		tls:     tlsConfig,
-		dialer:  &net.Dialer{LocalAddr: source, Timeout: time.Second},
+		dialer:  &net.Dialer{LocalAddr: source, Timeout: time.Second, Control: rawconn.RepeatSoon},
 		changed: make(chan struct{}),
 	}
 	c.fleeting.full = make(chan struct{}, 1)

@@ -200,7 +200,7 @@ func (h *hedged[R]) wait() {
 
 func (h *hedged[R]) poll(patience time.Duration) {
 	h.polled = time.Now()
-	h.client.pollAll()
+	h.client.PollAll()
 	h.timer.Reset(patience)
 }
 
@@ -256,11 +256,12 @@ func longestUntried[R response](links []*link, latest map[*link]*attempt[R]) *li
 // noteTerm looks for the new leader once an answer shows that there was an election.
 func (c *Client) noteTerm(from *link, term uint64) {
 	if term > from.heard.Load().term {
-		c.pollAll()
+		c.PollAll()
 	}
 }
 
-func (c *Client) pollAll() {
+// PollAll asks every member how it is, so that Status soon shows which of them answer.
+func (c *Client) PollAll() {
 	links, _ := c.ranked()
 	for _, l := range links {
 		l.refresh()

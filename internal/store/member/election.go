@@ -14,6 +14,8 @@ import (
 const (
 	// leaderSilence is how long a follower bears with a leader whose lease nobody reports, beyond the way there and back.
 	leaderSilence = 140 * time.Millisecond
+	// While a server's lease lapses, the leader may have been lost with it, and is given only this share of a heartbeat more.
+	spareBeat = 0.6
 	// False alarms raise that patience, and it falls again by a second in this many.
 	patienceRecovery = 50
 	// Members campaign in order of rank, a turn apart. The first waits a moment for the others to forget the leader.
@@ -34,6 +36,7 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		known          bool
 		since, checked = time.Now(), time.Now()
 		patience       = leaderSilence
+		lapsedAt       time.Time // Of any server's lease.
 	)
 	for {
 		for leads(r) && clock.Pause(ctx, reconcileEvery) {
@@ -44,6 +47,7 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		case <-ctx.Done():
 			return
 		case reported = <-m.lost:
+			lapsedAt = time.Now()
 		case <-ticker.C:
 		}
 		before := leader.ID
@@ -57,17 +61,20 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		patience, checked = max(leaderSilence, patience-time.Since(checked)/patienceRecovery), time.Now()
 		silence := patience + m.peers.trip(leader.Member)
 		heard, alive := m.peers.heardWithin(leader, silence)
-		if known && alive && heard.Leader == leader.ID && heard.Stall <= 2*patience && reported == "" {
+		// Greetings and Raft have their own connections, and one lost packet stalls only one of them.
+		quiet := min(time.Since(heard.at), time.Since(r.ledAt()), time.Since(since))
+		lapsed := known && time.Since(lapsedAt) < silence && quiet.Seconds() > (1+spareBeat)*heartbeat.Seconds()*float64(m.pace().stretch())
+		if known && alive && heard.Leader == leader.ID && heard.Stall <= 2*patience && reported == "" && !lapsed {
 			continue
 		}
 		rest := m.paceWithout(r.seats(), leader.ID)
 		// A leader whose disk hangs still answers, but it commits nothing, and could not even hand over.
 		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*max(rest.sync, m.health.stall())
-		silent := (!alive || stalled) && time.Since(since) > silence
+		silent := (!alive && time.Since(r.ledAt()) > silence || stalled) && time.Since(since) > silence
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
 		// A report from before its election says the same, and a busy member may be slow to give a newer one.
 		vacant := alive && heard.Leader != leader.ID && heard.at.After(since) || !known && r.followed()
-		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+rest.election() || known && reported == leader.Member.Name; !lost || leads(r) || !votes(r) {
+		if lost := silent || lapsed || vacant && time.Since(since) > greetLeaderEvery+rest.election() || known && reported == leader.Member.Name; !lost || leads(r) || !votes(r) {
 			continue
 		}
 		if known {
@@ -85,7 +92,7 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 			// The leader was only slow. On overloaded machines, alarms would otherwise keep the store from working.
 			patience = min(2*patience, electionTicks*heartbeat)
 		}
-		since, checked = time.Now(), time.Now()
+		since, checked, lapsedAt = time.Now(), time.Now(), time.Time{}
 	}
 }
 

@@ -36,6 +36,7 @@ func (r *ledgerServer) describe(own *report)         { own.Removed = r.Status().
 func (r *ledgerServer) withheld() string             { return "" }
 func (r *ledgerServer) answered(cluster.Member)      {}
 func (r *ledgerServer) alone() bool                  { return r.plan.alone }
+func (r *ledgerServer) ledAt() time.Time             { return r.LedAt() }
 func (r *ledgerServer) forgetLeader(context.Context) { r.ForgetLeader() }
 func (*ledgerServer) guard(watch func() error) error { return watch() }
 

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"sync"
@@ -8,19 +9,26 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/rawconn"
 )
 
-// stuckBackoff is how often TCP has doubled its wait for a connection to count as stuck: 1.4 s have passed on a
-// quick network, and the next try is as far away again.
-const stuckBackoff = 3
+// stuckAfter is how long TCP has repeated a segment without an answer for a connection to count as stuck, in milliseconds.
+// Its next try may be as far away again.
+const stuckAfter = 1000
 
 // portListener frees its port when it is closed. A child process that is being started shares the socket until it has
 // called exec, and would keep the port from the member's next run.
 type portListener struct{ *net.TCPListener }
 
 func listen(address netip.AddrPort) (portListener, error) {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
-	return portListener{listener}, err
+	config := net.ListenConfig{Control: rawconn.RepeatSoon} // Its connections inherit that.
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address.String())
+	if err != nil {
+		return portListener{}, err
+	}
+	return portListener{listener.(*net.TCPListener)}, nil
 }
 
 func (l portListener) Close() error {
@@ -98,7 +106,7 @@ func (c *peerConn) stuck() (stuck bool) {
 	if raw, err := c.socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { // A closed one is not stuck.
 			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			stuck = err == nil && info.Backoff >= stuckBackoff
+			stuck = err == nil && info.Retransmits > 1 && info.Last_ack_recv >= stuckAfter
 		})
 	}
 	return stuck

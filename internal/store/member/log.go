@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"time"
 
 	"stayline/internal/cluster"
 	"stayline/internal/store/quorum"
@@ -54,6 +55,8 @@ type server interface {
 	// alone reports whether it runs on such an order.
 	alone() bool
 
+	// ledAt is when Raft last heard a leader.
+	ledAt() time.Time
 	forgetLeader(ctx context.Context)
 	// campaign gives way to those of members that come earlier in the order, if there is one.
 	campaign(ctx context.Context, order ...raftID)

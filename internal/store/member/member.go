@@ -172,7 +172,8 @@ func (m *Member) noteVoting() {
 	}
 }
 
-// LeaderLost says that a node's lease has run out. If it leads a log, the member calls an election now.
+// LeaderLost says that a node's lease has run out. If it leads a log, the member calls an election now, and if not, as
+// soon as the leader misses a heartbeat.
 // It never blocks, and a false alarm deposes nobody unless a majority of members raise it together.
 func (m *Member) LeaderLost(name ident.NodeName) {
 	m.site.client.Avoid(name)

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,6 +46,8 @@ func (r *raftServer) followStrides(ctx context.Context) {
 		r.strides.note(r.CommittedIndex())
 	}
 }
+
+func (r *raftServer) ledAt() time.Time { return r.shortcuts.LedAt() }
 
 func (r *raftServer) forgetLeader(ctx context.Context) {
 	r.step(ctx, raftpb.MsgForgetLeader)

@@ -11,7 +11,10 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
+	"stayline/internal/store/etcd"
 )
 
 // slowElector is a log without a leader, whose elections every campaign undoes.
@@ -25,6 +28,7 @@ func (*slowElector) id() raftID                            { return 1 }
 func (*slowElector) leaderID() raftID                      { return 0 }
 func (*slowElector) followed() bool                        { return true }
 func (*slowElector) elected() <-chan struct{}              { return nil }
+func (*slowElector) ledAt() time.Time                      { return time.Time{} }
 func (*slowElector) forgetLeader(context.Context)          {}
 func (e *slowElector) seats() []seat                       { return e.all }
 func (e *slowElector) campaign(context.Context, ...raftID) { e.campaigned.Store(new(time.Now())) }
@@ -70,6 +74,40 @@ func TestThePaceIsThatOfTheQuickestMajorityThatAnswers(t *testing.T) {
 			}
 			if p := m.paceWithout(stopped(1, 1, 2, 3).Seats, c.without); p.sync != c.want || p.timeout() < p.election() {
 				t.Errorf("%s: a sync counts as %v, and Raft waits %v", name, p.sync, p.timeout())
+			}
+		})
+	}
+}
+
+// watched is a follower of member 2, whose greetings have stopped.
+type watched struct {
+	slowElector
+	beat, forgot atomic.Pointer[time.Time]
+}
+
+func (*watched) leaderID() raftID               { return 2 }
+func (w *watched) ledAt() time.Time             { return *w.beat.Load() }
+func (w *watched) forgetLeader(context.Context) { w.forgot.CompareAndSwap(nil, new(time.Now())) }
+
+func TestALeaderIsGivenUpWhenBothItsConnectionsAreSilentAndSoonerWithAServer(t *testing.T) {
+	for lapses, want := range map[bool]time.Duration{false: leaderSilence, true: 80 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			client, err := etcd.Dial(t.Context(), etcd.Config{Endpoint: machine(1).Endpoint, Secret: keys.NewSecret(), Members: []cluster.Member{{}}, Log: slog.New(slog.DiscardHandler)})
+			nettest.Must(t, err)
+			client.Close()
+			log := &watched{slowElector: slowElector{all: stopped(1, 1, 2, 3).Seats}}
+			m := &supervisor{site: &site{client: client}, peers: newPeers(), lost: make(chan ident.NodeName, 1), log: slog.New(slog.DiscardHandler)}
+			log.beat.Store(new(time.Now()))
+			go m.watchLeader(t.Context(), log)
+			for range 20 {
+				time.Sleep(heartbeat)
+				if log.beat.Store(new(time.Now())); lapses {
+					m.lost <- "a server"
+				}
+			}
+			time.Sleep(want + greetLeaderEvery + 1)
+			if forgot := log.forgot.Load(); forgot == nil || forgot.Sub(log.ledAt()) < want {
+				t.Errorf("the last heartbeat came at %v, and the leader was forgotten at %v", log.ledAt(), forgot)
 			}
 		})
 	}

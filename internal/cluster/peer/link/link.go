@@ -46,9 +46,6 @@ const (
 	pingEvery = 400 * time.Millisecond
 	// unconnectedAfter is longer than one dial, which a single lost packet can spoil.
 	unconnectedAfter = dialTime + 300*time.Millisecond
-	// The kernel repeats a segment after 200 ms at the soonest, and then doubles that. From Linux 6.15 it can be told
-	// leastRTO, so that loss costs tens of milliseconds and not seconds.
-	leastRTO = 20 * time.Millisecond
 )
 
 var dropped = promauto.NewCounter(prometheus.CounterOpts{
@@ -265,13 +262,10 @@ func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
 	defer cancel()
 	dialer := tls.Dialer{Config: cfg.TLS, NetDialer: &net.Dialer{
 		LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(cfg.Self.Endpoint.Addr(), 0)),
-		Control: func(_, _ string, raw syscall.RawConn) error {
-			return rawconn.Control(raw, func(fd int) error {
-				// Older kernels lack the first. They are slower under loss, and no less right.
-				_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRTO.Microseconds()))
-				_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		Control: func(network, address string, raw syscall.RawConn) error {
+			return errors.Join(rawconn.RepeatSoon(network, address, raw), rawconn.Control(raw, func(fd int) error {
 				return errors.Join(cfg.Gate.Mark(uintptr(fd)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTime.Milliseconds())))
-			})
+			}))
 		},
 	}}
 	dialled, err := dialer.DialContext(ctx, "tcp4", o.to.Endpoint.For(ident.PeerLink).String())

@@ -32,8 +32,8 @@ var _ replica.Log = (*Client)(nil)
 func Dial(ctx context.Context, root *etcd.Client) *Client {
 	c := &Client{root: root}
 	ctx, c.cancel = context.WithCancel(ctx)
-	c.pool = newPool(wire.NewDialer(root.Self().Endpoint, root.TLS()), &c.tasks)
-	c.tasks.Go(func() { c.pool.follow(ctx, root.Members) })
+	c.pool = newPool(root, &c.tasks)
+	c.tasks.Go(func() { c.pool.follow(ctx) })
 	for _, l := range []**lane{&c.urgent, &c.writes, &c.reads} {
 		*l = newLane(c.pool)
 		c.tasks.Go(func() { (*l).run(ctx) })

@@ -17,8 +17,10 @@ const (
 	// It doubles with each connection that brings no answer.
 	leastPatience = 3 * wire.BeatEvery
 	mostPatience  = time.Second
-	// Every relayEvery'th such connection goes through a follower.
+	// Every relayEvery'th such connection goes through a follower, and every other if the leader is silent to the root's client too.
 	relayEvery = 3
+	// A way round a silent leader is kept for leastDetour, so that a link which flaps is not tried each time.
+	leastDetour = 2 * time.Second
 )
 
 type request struct {
@@ -26,6 +28,23 @@ type request struct {
 	frame wire.Frame
 	done  func([]byte, error)
 	began time.Time
+}
+
+// way is how a lane reaches the leader.
+type way int
+
+const (
+	direct way = iota
+	relayed
+	detour // Relayed, until the leader is prompt again.
+)
+
+// trips allows a follower the three round trips of its own connection to the leader.
+func (w way) trips(c *conn) time.Duration {
+	if w == direct {
+		return c.trip()
+	}
+	return c.trip() + c.handshake
 }
 
 // lane sends requests in order. On each new connection it begins again with the oldest that is unanswered.
@@ -103,13 +122,13 @@ func (l *lane) sweep() (waiting bool) {
 	return waiting
 }
 
-func (l *lane) attach(c *conn, relayed bool) {
+func (l *lane) attach(c *conn, way way) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.conn = c; c == nil {
 		return
 	}
-	if relayed {
+	if way != direct {
 		c.outbox.Add(wire.Frame{Kind: wire.Relay})
 	}
 	for _, r := range l.pending {
@@ -126,7 +145,13 @@ func (l *lane) run(ctx context.Context) {
 		}
 		failures := l.failures
 		l.mu.Unlock()
-		l.try(ctx, known, failures%relayEvery == relayEvery-1, min(leastPatience<<min(max(failures-1, 0), 5), mostPatience))
+		way := direct
+		if failures%2 == 1 && !l.pool.prompt(known.Leader) {
+			way = detour
+		} else if failures%relayEvery == relayEvery-1 {
+			way = relayed
+		}
+		l.try(ctx, known, way, min(leastPatience<<min(max(failures-1, 0), 5), mostPatience))
 	}
 	l.mu.Lock()
 	l.closed = true
@@ -135,12 +160,13 @@ func (l *lane) run(ctx context.Context) {
 }
 
 // try uses one connection, until that ends or falls silent or another member leads.
-func (l *lane) try(ctx context.Context, known wire.Leadership, relayed bool, patience time.Duration) {
+func (l *lane) try(ctx context.Context, known wire.Leadership, way way, patience time.Duration) {
 	var (
 		c        *conn
 		ended    <-chan struct{}
 		progress uint64
 		silence  time.Duration
+		began    = time.Now()
 		ticker   = time.NewTicker(tick)
 		busy     chan struct{} // nil while the ticker runs.
 	)
@@ -151,10 +177,10 @@ func (l *lane) try(ctx context.Context, known wire.Leadership, relayed bool, pat
 			return
 		}
 		if c == nil {
-			if c = l.pool.take(l, known, relayed); c != nil {
+			if c = l.pool.take(l, known, way != direct); c != nil {
 				defer c.end()
-				defer l.attach(nil, false)
-				l.attach(c, relayed)
+				defer l.attach(nil, direct)
+				l.attach(c, way)
 				ended, silence = c.ctx.Done(), 0
 			}
 		}
@@ -176,13 +202,17 @@ func (l *lane) try(ctx context.Context, known wire.Leadership, relayed bool, pat
 			case c == nil && silence > patience:
 				return
 			case c == nil:
+			case way == detour && time.Since(began) > leastDetour && l.pool.prompt(known.Leader):
+				return
 			case c.Progress() != progress:
 				if progress, silence = c.Progress(), 0; l.answering() {
 					patience = leastPatience
 				}
-			case silence > patience+c.handshake:
+			case silence > patience+way.trips(c):
 				resends.Inc()
 				return
+			case silence-tick <= c.trip()+wire.BeatEvery && silence > c.trip()+wire.BeatEvery:
+				l.pool.root.PollAll() // The next try may need to know who answers.
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
+	"stayline/internal/store/etcd"
 	"stayline/internal/store/replica/wire"
 )
 
@@ -35,8 +36,12 @@ type conn struct {
 	news      wire.Leadership // The pool's lock guards it.
 }
 
+// trip is somewhat over a round trip, since a handshake takes three.
+func (c *conn) trip() time.Duration { return c.handshake / 2 }
+
 // pool keeps the connections, and knows from them who leads.
 type pool struct {
+	root   *etcd.Client
 	dialer *wire.Dialer
 	tasks  *sync.WaitGroup
 
@@ -46,15 +51,15 @@ type pool struct {
 	polled  cluster.Member
 }
 
-func newPool(dialer *wire.Dialer, tasks *sync.WaitGroup) *pool {
-	return &pool{dialer: dialer, tasks: tasks, changed: make(chan struct{})}
+func newPool(root *etcd.Client, tasks *sync.WaitGroup) *pool {
+	return &pool{root: root, dialer: wire.NewDialer(root.Self().Endpoint, root.TLS()), tasks: tasks, changed: make(chan struct{})}
 }
 
 // follow keeps spare connections to the root's members, and to the ledger's leader if that is not among them.
-func (p *pool) follow(ctx context.Context, members func() []cluster.Member) {
+func (p *pool) follow(ctx context.Context) {
 	kept := map[cluster.Member]context.CancelFunc{}
 	for pause := time.Duration(0); clock.Pause(ctx, pause); pause = followEvery {
-		wanted := members()
+		wanted := p.root.Members()
 		if known, _ := p.leadership(); known.Leader != (cluster.Member{}) {
 			wanted = append(wanted, known.Leader)
 		}
@@ -140,13 +145,18 @@ func (p *pool) leadership() (latest wire.Leadership, changed <-chan struct{}) {
 	return latest, p.changed
 }
 
-// take gives a lane a spare connection to a member that names this leader: the leader itself, or another to relay.
+// prompt reports whether a member answers the root's client in time.
+func (p *pool) prompt(member cluster.Member) bool {
+	return !slices.ContainsFunc(p.root.Status(), func(s etcd.MemberStatus) bool { return s.Member == member && !s.Prompt })
+}
+
+// take gives a lane a spare connection to a member that names this leader: the leader itself, or a prompt one to relay.
 func (p *pool) take(l *lane, known wire.Leadership, relayed bool) *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, i := range rand.Perm(len(p.conns)) {
 		c := p.conns[i]
-		if c.news == known && known.Term > 0 && (c.member != known.Leader) == relayed && c.lane.CompareAndSwap(nil, l) {
+		if c.news == known && known.Term > 0 && (c.member != known.Leader) == relayed && (!relayed || p.prompt(c.member)) && c.lane.CompareAndSwap(nil, l) {
 			close(c.taken)
 			return c
 		}

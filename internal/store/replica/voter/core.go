@@ -285,6 +285,9 @@ func (c *core) Status() Status { return *c.status.Load() }
 // Applied returns the index of the last entry applied, which is on the disk.
 func (c *core) Applied() uint64 { return c.applier.applied.Load() }
 
+// LedAt returns when a leader was last heard.
+func (c *core) LedAt() time.Time { return c.shortcuts.LedAt() }
+
 // ForgetLeader frees the member to vote at once.
 func (c *core) ForgetLeader() {
 	c.drive(func(node *raft.RawNode) {

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -108,3 +110,21 @@ func TestReadsGoOnWhenTheOnlyOtherVoterIsRemovedBeforeItConfirmsOne(t *testing.T
 }
 
 func (*counter) Vet([]byte) (level.Level, []byte) { return level.Base, nil }
+
+func TestARoundOfReadsWaitsForNoEarlierOneAndAnswersNoLaterRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member, r, rounds := undriven(t), reads{}, uint64(0)
+		for range 3 {
+			r.waiting = append(r.waiting, request{})
+			r.confirm(member.node, &rounds)
+			time.Sleep(overlapAfter)
+		}
+		if len(r.confirming) != 3 {
+			t.Fatalf("%d rounds are under way", len(r.confirming))
+		}
+		r.note([]raft.ReadState{{Index: 7, RequestCtx: []byte("of another term")}, {Index: 9, RequestCtx: r.confirming[1].name}})
+		if len(r.due(8)) != 0 || len(r.due(9)) != 2 || len(r.confirming) != 1 {
+			t.Errorf("the second round left %+v", r)
+		}
+	})
+}

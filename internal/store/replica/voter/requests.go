@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -93,36 +94,52 @@ func (p *proposals) upTo(index uint64) []request {
 	return committed
 }
 
+// A round of reads follows one that is under way after overlapAfter, so that far members cost a read one round trip and not two.
+const overlapAfter, mostRounds = 2 * time.Millisecond, 64
+
 // reads are a leader's, in one term. A majority confirms that it still leads, once for all that waited (Raft thesis §6.4).
 type reads struct {
 	waiting    []request
-	confirming []request
-	round      []byte    // Names the confirmation under way.
+	confirming []round
 	confirmed  []request // In order of index.
 }
 
+type round struct {
+	name  []byte
+	began time.Time
+	reads []request
+}
+
 func (r *reads) confirm(node *raft.RawNode, rounds *uint64) {
-	if len(r.confirming) == 0 && len(r.waiting) > 0 {
-		*rounds++
-		r.confirming, r.waiting, r.round = r.waiting, nil, binary.BigEndian.AppendUint64(nil, *rounds)
-		node.ReadIndex(r.round)
+	if under := len(r.confirming); len(r.waiting) == 0 || under == mostRounds || under > 0 && time.Since(r.confirming[under-1].began) < overlapAfter {
+		return
 	}
+	*rounds++
+	next := round{binary.BigEndian.AppendUint64(nil, *rounds), time.Now(), r.waiting}
+	r.confirming, r.waiting = append(r.confirming, next), nil
+	node.ReadIndex(next.name)
 }
 
-// startOver gives up the round under way when the voters change. Raft ends a round only at an answer, and may have nobody left to give one.
+// startOver gives up the rounds under way when the voters change. Raft ends a round only at an answer, and may have nobody left to give one.
 func (r *reads) startOver() {
-	r.waiting, r.confirming = append(r.confirming, r.waiting...), nil
+	var again []request
+	for _, round := range r.confirming {
+		again = append(again, round.reads...)
+	}
+	r.waiting, r.confirming = append(again, r.waiting...), nil
 }
 
+// note is given the rounds that have ended. Each confirms those before it too.
 func (r *reads) note(states []raft.ReadState) {
 	for _, state := range states {
-		if bytes.Equal(state.RequestCtx, r.round) {
-			for _, read := range r.confirming {
+		ended := 1 + slices.IndexFunc(r.confirming, func(r round) bool { return bytes.Equal(r.name, state.RequestCtx) })
+		for _, round := range r.confirming[:ended] {
+			for _, read := range round.reads {
 				read.index = state.Index
 				r.confirmed = append(r.confirmed, read)
 			}
-			r.confirming = nil
 		}
+		r.confirming = slices.Delete(r.confirming, 0, ended)
 	}
 }
 

@@ -20,7 +20,9 @@ import (
 	"stayline/internal/operation/setup"
 	"stayline/internal/records/sink"
 	"stayline/internal/sip/transport"
+	"stayline/internal/sounds/bucket"
 	"stayline/internal/store/memory"
+	"stayline/internal/voicemail/email"
 )
 
 // files opens what the node reads, as the user that it runs as. Root, who usually runs doctor, could read anything.
@@ -30,6 +32,7 @@ func (e *exam) files(configFile string) {
 	paths := []string{
 		configFile, node.SecretFile, node.SIP.TLSCert, node.SIP.TLSKey, node.SIP.TLSCA,
 		node.Records.PostgresURLFile, node.Records.WebhookSecretFile, node.Addresses.BGP.PasswordFile,
+		node.Sounds.S3.SecretKeyFile, node.Mail.CAFile, node.Mail.PasswordFile,
 	}
 	reader, err := e.serviceUser(configFile)
 	if err == nil {
@@ -52,7 +55,10 @@ func CheckContents(node config.Node) (err error) {
 	if err == nil && node.Member {
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		_, err = sink.Open(ctx, node.Records, memory.New())
+		_, recordsErr := sink.Open(ctx, node.Records, memory.New())
+		_, s3Err := bucket.Open(node.Sounds.S3)
+		_, mailErr := email.Open(node.Mail)
+		err = errors.Join(recordsErr, s3Err, mailErr)
 	}
 	return err
 }

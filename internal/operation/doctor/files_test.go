@@ -45,6 +45,7 @@ func TestWhatKeepsANodeFromStartingFails(t *testing.T) {
 		},
 		"not a PostgreSQL": func(node *config.Node, file string) { node.Records.PostgresURLFile = file },
 		"no certificate":   func(node *config.Node, file string) { node.SIP.TLSCA = file },
+		"in PEM form":      func(node *config.Node, file string) { node.Mail = config.Mail{Host: "127.0.0.1", CAFile: file} },
 		"addresses.hook": func(node *config.Node, file string) {
 			node.Addresses = config.Addresses{Mode: config.ModeHook, Hook: []string{file}}
 		},

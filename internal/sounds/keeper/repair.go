@@ -146,6 +146,7 @@ func (r *repairer) round(ctx context.Context) error {
 
 // collect deletes the copies that are not wanted, and reports whether any stays only because of its draft.
 func (r *repairer) collect(ctx context.Context, folder *opened, held map[string]disk.Copy, wanted named) (undecided bool, _ error) {
+	rest := chore.Share(ctx, 2) // A tenant may leave with all of them.
 	for name, c := range held {
 		entry := wanted.files[name]
 		if entry != nil && !entry.InBucket() {
@@ -153,8 +154,8 @@ func (r *repairer) collect(ctx context.Context, folder *opened, held map[string]
 		}
 		if file, _ := sounds.ParseName(name); entry == nil && wanted.drafts[file.ID] {
 			undecided = true
-		} else if err := folder.Remove(ctx, file, c); err != nil {
-			return undecided, err
+		} else if err := folder.Remove(ctx, file, c); err != nil || !rest() {
+			return undecided, cmp.Or(err, ctx.Err())
 		}
 	}
 	return undecided, nil

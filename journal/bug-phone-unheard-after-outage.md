@@ -13,6 +13,7 @@
 **What is left.** Another TCP takes the messages for a soft error, and a firewall may drop them. Only Linux was tried. A reset would reach every phone, but would lose its bytes and leave some phones unreachable for minutes.
 
 Three ways to do it within TCP were thought through, and none was built. A SACK for the first missing byte would make Linux repeat it as reneged, but Linux discards a block that begins there. Duplicate ACKs start no retransmission after a time-out. An ACK for a guessed first byte would acknowledge what nobody has.
+Two more fail too. An ACK for a byte that the holder had kept in reserve would restart any TCP, but a byte that stays unacknowledged has the phone time out in ordinary use. A window that closes and opens releases only bytes that have never been sent.
 
 **Test.** `TestAPhoneWhoseBytesWereLostInAnOutageIsHeardSoonAfterIt`. `TestAPhoneThatGetsNoHintIsHeardSoonAfterAnOutage`, under the build tag `open`, shows what is left.
 

@@ -9,4 +9,4 @@ The request stays in the mark, so an heir still handles it.
 
 **A wrong turn.** A 100 Trying had been built before and thrown away, since phones still reconnected with it. The heir's wait was then still there, and no 100 could leave in it.
 
-**Test.** `TestAPhoneHearsThatItsRequestWaitsAndAnHeirStillAnswersIt`, and `BYSTANDERS=1 test/repro/gray-slow-disks-stall-takeover`.
+**Test.** `TestAPhoneHearsThatItsRequestWaitsAndAnHeirStillAnswersIt`, and `BYSTANDERS=1 test/repro/gray-slow-disks-stall-takeover`. Six runs of its scenario, on six seeds, had no such phone. At the old rate that would happen about one time in six.

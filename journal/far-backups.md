@@ -32,6 +32,24 @@ Batches are cut at 64 marks, so that a link which carries a whole adoption shows
 An address that cannot follow to the other site keeps near backups, since a far one would cost each message R and save nothing.
 A new holder's first backup is a far one, so no mark is confirmed that its site's loss would take.
 
+## What a far backup adds to a call's set-up
+
+One round trip for each end on a connection: the challenge waits for its mark, and so does the INVITE to the callee. These are medians from dialling to ringing in `two-sites`, before its first fault, in one run with 665 calls. The store's crossings are in all four.
+
+| Caller, callee | UDP, UDP | Connection, UDP | UDP, connection | Both on connections |
+|---|---|---|---|---|
+| ms | 271 | 329 | 342 | 519 |
+
+The last column has only calls between phones, which may be in different sites, so it does not compare with the others. We found no safe way to save either round trip.
+
+| Option | Why not |
+|---|---|
+| Send once a near backup has the mark | A site's loss would reset each connection that was written to in its last round trip, and those are the ones in calls. |
+| Do not challenge an INVITE on the connection that registered | It saves a round trip to the phone as well. But behind a proxy or a PBX many users share one connection, and one could call as another. |
+| Let an heir make the same challenge again, so that it needs no mark | Its segment acknowledges the INVITE, which the phone would then not repeat, and [the gate may not change that field](bug-phones-write-acknowledges-unmarked-bytes.md). |
+| Mark the callee's INVITE while its call is being stored | An heir must send what a mark has, and would ring for a call that the store had refused. |
+| Keep the far marks at the tie-breaker | It saves only what that is nearer, and puts every mark on one small machine. |
+
 ## A site that has been set aside
 
 A site that is drained, or fenced for a cut, still inherits when the other is lost. But its servers were no backups, since phones wait for the slowest, and an heir went round a cut only to a keeper that had been fenced for that cut.

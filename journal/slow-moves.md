@@ -42,7 +42,7 @@ The first way stays for an address that its holder cannot serve, and for a clust
 ## Connections at an heir whose address is on its way
 
 The heir sent at once what each phone might lack. The ACKs went to the old place, so its kernel backed off: with a move of 2 s, the try that worked was the one 3 s after the first. Calls wait for that ACK, and were claimed 3,743 ms after the loss, over a second after their audio was back.
-With a move of 100 ms the same cost 1 s. A probe after 250 ms did not help, since Linux answers one in 500 ms.
+With a move of 100 ms the same cost 1 s, which fits the few phones in `two-sites` that were silent for 2,102 ms after a site's loss where carriers had 1,187: an end with SRTP may need its call's owner. In one run since, the worst was 1,100 ms and the 99th percentile 1,092. A probe after 250 ms did not help, since Linux answers one in 500 ms.
 
 The heir now makes its sockets at once, and writes to them when the address has come. Making the sockets only then would put thousands of system calls behind the move.
 

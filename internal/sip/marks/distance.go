@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/rawconn"
 )
 
 // longestRoundTrip is more than any between two places on earth, so a longer measurement was a stall.
@@ -25,7 +27,8 @@ func (s *Service) farthest() (longest time.Duration) {
 	return longest
 }
 
-// preferBBR keeps a lossy way between sites fast, where the kernel has BBR. Other algorithms take each loss for congestion.
-func preferBBR(_, _ string, raw syscall.RawConn) error {
-	return raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+// allowForLoss keeps a lossy way between sites fast, where the kernel has BBR. Other algorithms take each loss for congestion.
+func allowForLoss(network, address string, raw syscall.RawConn) error {
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+	return rawconn.RepeatSoon(network, address, raw)
 }

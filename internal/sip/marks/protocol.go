@@ -97,7 +97,7 @@ func (shelf *Shelf) open(ctx context.Context, to ident.Endpoint, farthest time.D
 
 // connect's connection is closed when ctx ends.
 func (shelf *Shelf) connect(ctx context.Context, to ident.Endpoint) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTime, Control: preferBBR}
+	dialer := net.Dialer{Timeout: dialTime, Control: allowForLoss}
 	conn, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(shelf.own, 0), to.For(ident.Marks))
 	if err != nil {
 		return nil, err

@@ -62,7 +62,7 @@ type replica struct {
 
 // Listen opens the node's Marks port.
 func Listen(ctx context.Context, at ident.Endpoint, secure *tls.Config, log *slog.Logger) (*Shelf, error) {
-	listener, err := (&net.ListenConfig{Control: preferBBR}).Listen(ctx, "tcp4", at.For(ident.Marks).String())
+	listener, err := (&net.ListenConfig{Control: allowForLoss}).Listen(ctx, "tcp4", at.For(ident.Marks).String())
 	if err != nil {
 		return nil, err
 	}

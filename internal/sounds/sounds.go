@@ -19,8 +19,12 @@ import (
 	"stayline/internal/media"
 )
 
-// MaxLength bounds one recording. Chunks past it are refused.
-const MaxLength = time.Hour
+const (
+	// MaxLength bounds one recording. Chunks past it are refused.
+	MaxLength = time.Hour
+	// Takes is more than any ID's Take.
+	Takes = 1_000_000_000
+)
 
 var (
 	// ErrEmpty says that no sound was recorded.

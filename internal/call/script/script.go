@@ -49,8 +49,11 @@ type World struct {
 	serial uint32
 }
 
-// NewFile returns a name for a recording that the call has not used. It is the same until the program's next Outcome.
-func (w World) NewFile() sounds.ID { return sounds.ID{Call: w.Call, Take: w.serial} }
+// NewFile returns a name for a recording that the call has not used. It has the time in it, because a caller that repeats
+// its INVITE after the call has ended makes a second call with the same id.
+func (w World) NewFile() sounds.ID {
+	return sounds.ID{Call: w.Call, Take: uint32((w.Now.UnixMilli() + int64(w.serial)) % sounds.Takes)}
+}
 
 // Line is the state of the caller's leg.
 type Line struct {

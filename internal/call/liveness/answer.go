@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,8 +62,8 @@ func (e *Evidence) AnswerArrived(a Arrival) {
 	e.allowForDelay()
 }
 
-// allowForDelay finds the run of lapses that may have lost the first copies of a callee's 200. Of trouble whose beginning
-// nobody knows, it takes that to have come just after the callee last rang.
+// allowForDelay takes a callee's 200 for the first copy unless trouble may have lost others. All that is then known is
+// that the callee had not answered when it last rang, since the beginning of a fault is only estimated.
 func (e *Evidence) allowForDelay() {
 	a := e.Answer.arrival
 	if a == nil {
@@ -72,15 +73,13 @@ func (e *Evidence) allowForDelay() {
 	if a.Late && over.Sub(txn.Latest(trouble.To, e.Back())) > txn.T1 {
 		trouble = Outage{e.rang, over}
 	}
-	missed := a.At
-	for _, l := range slices.Backward(append(slices.Clip(e.signal), lapse{Outage: trouble})) {
+	hinders := func(l lapse) bool {
 		// The gaps between copies double, and the network may lose one more.
-		backOff := min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
-		if l.To.After(e.rang) && (a.Stream || missed.Sub(l.To) < backOff) {
-			lower(&missed, txn.Latest(l.From.Add(-datingError), e.rang))
-		}
+		return l.To.After(e.rang) && a.At.Sub(l.From) > closeEnough && (a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies))
 	}
-	e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(missed))
+	if hinders(lapse{Outage: trouble}) || slices.ContainsFunc(e.signal, hinders) {
+		e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(cmp.Or(e.rang, a.At.Add(-txn.Timeout))))
+	}
 }
 
 // Rang takes a callee's provisional response, of which it sends none after its 200. The network may have kept one that

@@ -61,6 +61,10 @@ func TestCalleeMayHaveAnsweredAtAnyTimeSinceItLastRangIfAFaultCameBetween(t *tes
 			s.inherit()
 			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
 		},
+		"the fault is dated too late": func(s *story) Arrival {
+			s.outage(4, 5)
+			return Arrival{At: at(5.5)}
+		},
 		"the network repeats a 180 after it": func(s *story) Arrival {
 			s.outage(1.5, 2.2)
 			s.Rang(Arrival{At: at(2.3), Late: true, Calm: closeEnough})

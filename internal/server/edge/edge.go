@@ -109,7 +109,7 @@ func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, a
 	if from, to := e.Addresses.SlowMove(ip); at.Sub(to) < txn.T2+txn.T1 {
 		after = call.Outage{From: txn.Earliest(after.From, from), To: txn.Latest(after.To, to)}
 	}
-	if late && message.CSeq().MethodName == sipgo.BYE { // Its call may not know that the end sends to this address.
+	if method := message.CSeq().MethodName; late && (method == sipgo.BYE || method == sipgo.INVITE) { // Its call may not know of the loss, or that the end sends here.
 		for _, lapse := range e.Lapses([]netip.Addr{ip}) {
 			if at.Sub(lapse.To) < txn.T2+txn.T1 {
 				after = call.Outage{From: txn.Earliest(after.From, lapse.From), To: txn.Latest(after.To, lapse.To)}

@@ -73,24 +73,31 @@ func (e *Evidence) allowForDelay() {
 	if a.Late && over.Sub(txn.Latest(trouble.To, e.Back())) > txn.T1 {
 		trouble = Outage{e.rang, over}
 	}
-	hinders := func(l lapse) bool {
+	for _, l := range append(slices.Clip(e.signal), lapse{Outage: trouble}) {
 		// The gaps between copies double, and the network may lose one more.
-		return l.To.After(e.rang) && a.At.Sub(l.From) > closeEnough && (a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies))
-	}
-	if hinders(lapse{Outage: trouble}) || slices.ContainsFunc(e.signal, hinders) {
-		e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(cmp.Or(e.rang, a.At.Add(-txn.Timeout))))
+		reaches := a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
+		// A holder that had missed nothing took it in another server's lapse.
+		spared := !a.Late && !a.Stream && l.To.After(a.At)
+		if l.To.After(e.rang) && a.At.Sub(l.From) > closeEnough && reaches && !spared {
+			rang := cmp.Or(e.rang, l.From.Add(-datingError)) // An heir of an answered call knows no more.
+			e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(rang))
+		}
 	}
 }
 
-// Rang takes a callee's provisional response, of which it sends none after its 200. The network may have kept one that
-// comes just after a lapse, in which that 200 was then lost.
+// Rang takes a callee's provisional response, of which it sends none after its 200. The network may repeat one just after
+// a lapse in which that 200 was lost. The call has then had the original, unless it had a lapse of its own.
 func (e *Evidence) Rang(a Arrival) {
-	back := txn.Latest(e.Back(), a.After.To)
-	switch {
+	back := e.Back()
+	if e.rung {
+		raise(&back, a.After.To)
+	}
+	switch e.rung = true; {
 	case e.Answered() || !a.readAtOnce():
-	case back.Before(e.rang) || !a.Stream && a.At.Sub(back) > strayTime:
+	case a.Stream && txn.Latest(back, a.After.To).After(e.rang):
+	case back.Before(e.rang) || a.At.Sub(back) > strayTime:
 		raise(&e.rang, a.At)
-	case !a.Stream:
+	default:
 		raise(&e.rang, a.At.Add(-strayTime))
 	}
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// Precision is how far any bill may be from the truth. A doubt of no more than that counts as none.
 	Precision = time.Second
+	// boundError is how far a bound may be off, by the time between two packets and their way.
+	boundError = 150 * time.Millisecond
 	// datingError is how far the date of a fault's beginning may be off.
 	datingError = 500 * time.Millisecond
 )
@@ -43,7 +45,7 @@ func (b Bill) Length() time.Duration { return max(0, b.End.At.Sub(b.Start.At)) }
 func (b Bill) Doubt() time.Duration {
 	least, most := max(0, b.End.Earliest.Sub(b.Start.Latest)), b.End.Latest.Sub(b.Start.Earliest)
 	less, more := b.Length()-least, most-b.Length()
-	if max(less, more) <= Precision {
+	if max(less, more)+boundError <= Precision {
 		return 0
 	}
 	return max(min(less+datingError, b.Length()), more+datingError)

@@ -61,6 +61,7 @@ type Evidence struct {
 	requestedAt time.Time
 	// rang rises. A callee had not yet answered then.
 	rang time.Time
+	rung bool // It has given this owner a provisional response.
 
 	findings finding
 	signal   lapses // Of its service address.

@@ -123,7 +123,7 @@ func (w *Watch) HungUpAgain(a Arrival, now time.Time) {
 // copyDue returns until when to wait for a copy of a BYE that nothing else dates, or zero if that would add little to the bill.
 func (w *Watch) copyDue() time.Time {
 	a := w.bye.first()
-	if a == nil || !w.countsCopies(a) || w.dates(a) && !a.MayBeThird || w.talking() {
+	if a == nil || !w.countsCopies(a) || w.dates(a) && !a.MayBeThird {
 		return time.Time{}
 	}
 	talked, _ := w.flowedUntil()

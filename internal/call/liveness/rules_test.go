@@ -214,3 +214,25 @@ func TestAudioThatAHoldHasStoppedProvesNothingAtAnHeir(t *testing.T) {
 		t.Errorf("it is proved until %v", s.proved().Sub(start))
 	}
 }
+
+func TestCopiesDateTheByeOfATalkingEndWhoseAnchorKnowsNothing(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.ExpectAudio(true, start)
+	s.audio(22, 22)
+	s.outage(23, 30)
+	s.bye(31, true)
+	for _, next := range []float64{31.5, 32.5} {
+		if s.Inquire(at(next), Ways{}); s.DrawsCopy() {
+			s.again(next)
+		}
+	}
+	if end := s.Bill().End; end != Exactly(at(31)) {
+		t.Errorf("it is billed until %v", end.At.Sub(start))
+	}
+}
+
+func TestBillWhoseBoundsLeaveNoRoomForErrorHasADoubt(t *testing.T) {
+	if b := (Bill{Start: Moment{at(1.02), at(2), at(2)}, End: Exactly(at(9))}); b.Doubt() == 0 {
+		t.Error("it has none")
+	}
+}

@@ -27,7 +27,7 @@ func (s *step) broken(e Broken) {
 	if e.Adopted != nil {
 		faults{s}.adopted(*e.Adopted)
 	}
-	s.eachLeg(func(l leg.Side) { l.Recovery().TakeOver(1) })
+	s.eachLeg(func(l leg.Side) { l.Recovery().TakeOver(1, s.answered()) })
 	s.end(routing.InternalError, s.Now)
 }
 

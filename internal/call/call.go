@@ -26,6 +26,8 @@ type call struct {
 	Epoch ident.Epoch `cbor:"2,keyasint"`
 	// Admitted is set by the first save. Nothing is sent before it.
 	Admitted bool `cbor:"3,keyasint,omitempty"`
+	// Begun is set by the next, and so tells an heir that the first was in time and its messages were sent.
+	Begun bool `cbor:"38,keyasint,omitempty" level:"2"`
 	// Ended says that every leg is clearing. The record is given once their bills are closed.
 	Ended    bool               `cbor:"60,keyasint,omitempty"`
 	Legs     []*leg.Leg         `cbor:"5,keyasint,omitempty"`

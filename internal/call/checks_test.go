@@ -55,7 +55,7 @@ func provisioning() directory.File {
 	}
 }
 
-// dropped ends a script early: a crash cleared a call that was still ringing, as it may.
+// dropped ends a script early: the loss of a fixed address cleared a call that was still ringing, as it may.
 type dropped struct{}
 
 // play runs a script, hangs up whatever is left, and checks all that must hold after any call.
@@ -111,6 +111,9 @@ func (w *world) finish() {
 				w.recordOf(c)
 			}
 			w.checkBilling(e, c)
+			if w.fault != crashFixed && slices.ContainsFunc(e.Calls, func(other *calltest.Call) bool { return other != c && other.ID == c.ID }) {
+				w.failf("%s was rung twice", e.User)
+			}
 		}
 		if len(e.Faults) > 0 {
 			w.failf("%s", strings.Join(e.Faults, "\n"))
@@ -175,7 +178,7 @@ func (w *world) await(what string, done func() bool) {
 }
 
 func (w *world) allowDrop() {
-	if strings.HasPrefix(string(w.fault), "crash") && w.fault != holderCrash &&
+	if w.fault == crashFixed &&
 		slices.ContainsFunc(w.records, func(r *records.Record) bool { return r.Cause == "server_lost" && r.AnsweredAt == nil }) {
 		panic(dropped{})
 	}

@@ -210,23 +210,28 @@ func (d *dialler) releaseInvites(s *step) {
 		}
 		l.Place.Counted = true
 		l.Out.Release(s.On(l))
-		b := d.branchOf(l)
-		if b.Target.Emergency {
-			l.Place.Vigil = startVigil(s.Now)
-		}
-		early := b.Target.Emergency && s.TrunkMoves(l.Trunk)
-		if early {
-			b.Forget(l.Trunk, l.Path.Flow)
-		}
-		switch {
-		case early || d.isPoorHost(s, l):
-			l.Out.Limit(s.On(l), hostPatience)
-		case b.Target.Emergency || !d.holdsUpOthers(s, l):
-		case l.IsPhone():
-			l.Out.Limit(s.On(l), leg.PhonePatience)
-		default:
-			l.Out.Limit(s.On(l), hostPatience)
-		}
+		d.watch(s, l)
+	}
+}
+
+// watch sets how long the host of an INVITE that has just left may stay silent.
+func (d *dialler) watch(s *step, l *leg.Leg) {
+	b := d.branchOf(l)
+	if b.Target.Emergency {
+		l.Place.Vigil = startVigil(s.Now)
+	}
+	early := b.Target.Emergency && s.TrunkMoves(l.Trunk)
+	if early {
+		b.Forget(l.Trunk, l.Path.Flow)
+	}
+	switch {
+	case early || d.isPoorHost(s, l):
+		l.Out.Limit(s.On(l), hostPatience)
+	case b.Target.Emergency || !d.holdsUpOthers(s, l):
+	case l.IsPhone():
+		l.Out.Limit(s.On(l), leg.PhonePatience)
+	default:
+		l.Out.Limit(s.On(l), hostPatience)
 	}
 }
 
@@ -274,8 +279,8 @@ func (c *call) hearsEarlyMedia() bool {
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
 	d.rang = d.rang || p.Status == sipgo.StatusRinging
-	// An answered call goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
-	switch s.NoteIf(p.Reliable && s.answered(), leg.Agreed); {
+	// The 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
+	switch s.NoteIf(p.Reliable, leg.Agreed); {
 	case s.Transfer != nil:
 	case p.EarlyMedia && d.passEarlyMedia(s, l):
 		if d.Progress = sipgo.StatusSessionInProgress; p.Status == sipgo.StatusRinging {

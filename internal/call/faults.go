@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
@@ -17,6 +18,12 @@ import (
 // its own ends sent meanwhile.
 const longestTakeover = 5 * time.Second
 
+// callerWaits is the longest outage after which the ends' transactions cannot have run out.
+const callerWaits = txn.Timeout - txn.T2
+
+// earliestRefusal is less than a server waits for a call's first save, even if the call has waited for the server.
+const earliestRefusal = 3 * time.Second
+
 // faults takes the events that tell of a takeover, a handover, an outage or a move. Each leg then mends itself.
 type faults struct{ *step }
 
@@ -27,8 +34,9 @@ func (s faults) adopted(e Adopted) {
 	}
 	if s.Epoch = e.Epoch; !s.Ended {
 		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.env.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
-		s.SaveSoon = s.Admitted
+		s.Note(leg.Learnt)
 	}
+	ringsOn := s.answered() || e.Planned || s.mayRingOn(o)
 	if e.Planned {
 		for _, l := range s.Legs {
 			s.On(l).Recovery().RaiseEpoch(raised)
@@ -64,7 +72,13 @@ func (s faults) adopted(e Adopted) {
 				s.On(l).Presence().Spare()
 			}
 			l.Place.Counted = true
-			s.On(l).Recovery().TakeOver(raised)
+			unsent := l.Out.Unsent() // It may have left after the count, with no save.
+			if s.On(l).Recovery().TakeOver(raised, ringsOn); unsent && ringsOn {
+				s.Hunt.watch(s.step, l)
+			}
+			if isInvited(l) && ringsOn {
+				l.Out.AskOnly, l.Out.Unheard = s.mayBeRefused(o), Outage{From: txn.Earliest(s.Hunt.Since, o.From), To: o.To}
+			}
 		}
 	}
 	s.Offered = false
@@ -73,10 +87,32 @@ func (s faults) adopted(e Adopted) {
 		s.On(l).Route().FindDevice()
 		s.On(l).Recovery().Repair(!e.Planned && !e.isLocal(l))
 	}
-	if !s.answered() && !e.Planned {
+	if !ringsOn {
 		s.end(routing.ServerLost, s.Now)
 	}
 	transfers(s).askJoin()
+}
+
+// mayRingOn reports whether an heir can go on with a call that is not answered. Below level 2 the owner may have been of a
+// build that saved too little of it.
+func (s faults) mayRingOn(loss Outage) bool {
+	return s.View.Level >= level.Two && loss.To.Sub(loss.From) <= callerWaits && (!s.mayBeRefused(loss) || s.findLeg(isInvited) != nil)
+}
+
+func isInvited(l *leg.Leg) bool { return l.Calling() && l.Out != nil }
+
+// noteBegun is for an event that the owner gives only to a call that it has gone on with.
+func (s faults) noteBegun(event Event) {
+	switch event.(type) {
+	case Received, Counted:
+		s.Begun = s.Begun || s.Admitted && s.Epoch == 1
+	}
+}
+
+// mayBeRefused reports whether the lost owner may have given the caller 503, because the first save was late. Its INVITEs
+// have then never left. Otherwise they have long since arrived.
+func (s faults) mayBeRefused(loss Outage) bool {
+	return !s.Begun && !s.answered() && !s.exemptFromClearing() && loss.To.Sub(s.Record.StartedAt) > earliestRefusal
 }
 
 // catchUp tells a leg of the faults that struck its addresses before its owner's loss, and that were not saved.
@@ -114,7 +150,7 @@ func (s faults) resumed(e Resumed) {
 			l.Life.InterruptReports(o)
 		}
 	}
-	forgotten := s.Now.Sub(e.Since) > txn.Timeout-txn.T2 // The ends' transactions may have run out.
+	forgotten := s.Now.Sub(e.Since) > callerWaits
 	if forgotten && !s.answered() {
 		s.end(routing.ServerLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
 	}

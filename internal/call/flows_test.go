@@ -8,6 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 	"stayline/internal/sip"
 )
@@ -75,6 +76,7 @@ func TestAckThatDiedWithItsConnectionIsSentOnTheNext(t *testing.T) {
 
 func TestCalleeWhoseAnswerWasNeverHeardIsCleared(t *testing.T) {
 	scripted(t, func(w *world) {
+		w.view.Level = level.One // At which an heir cancels it.
 		desk := w.overTLS(w.phone("101"))
 		send := desk.Send
 		desk.Send = func(flow sip.Flow, data []byte) {

@@ -47,6 +47,7 @@ func (c *call) begin(env *Env) *step {
 // looks only at the state, it is the same for a new owner as for the old.
 func (c *call) Step(env *Env, event Event) Effects {
 	s := c.begin(env)
+	faults{s}.noteBegun(event)
 	faults{s}.allowForStall(event)
 	switch e := event.(type) {
 	case Invited:
@@ -239,6 +240,7 @@ func (s *step) leave(l *leg.Leg) {
 	}
 	paired := s.Pair.Remove(l)
 	if l.Contacted() {
+		s.NoteIf(l.Calling(), leg.LegsChanged) // An heir would repeat its INVITE, and so ring it again.
 		s.openBill(l, s.Ended && l.State == leg.Up && paired, s.Now)
 	}
 	s.On(l).Leave()

@@ -13,7 +13,7 @@ import (
 )
 
 // TestEveryFaultAtEveryStep plays each kind of call once undisturbed, and then once for each fault at each of
-// its steps. The same expectations hold every time, but that a crash may clear a call that is still ringing.
+// its steps. The same expectations hold every time, but that the loss of a fixed address may clear a call that is still ringing.
 func TestEveryFaultAtEveryStep(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(kinds)) {
 		t.Run(name, func(t *testing.T) {

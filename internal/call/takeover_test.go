@@ -251,6 +251,7 @@ func TestPhoneBehindNATGetsItsAckFromTheAddressThatIsDraining(t *testing.T) {
 
 func TestInviteThatOvertakesItsCancelIsCleared(t *testing.T) {
 	scripted(t, func(w *world) {
+		w.view.Level = level.One // At which an heir cancels it.
 		callee := w.phone("101")
 		w.delayed = func(data []byte) bool { return strings.HasPrefix(string(data), "INVITE") }
 		a := w.phone("100").Dial("101")

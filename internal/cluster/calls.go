@@ -25,7 +25,7 @@ type Owned struct {
 	// Via is the service address whose holder takes the call if its owner is lost. Calls are indexed by it,
 	// so that each survivor lists only its own share.
 	Via netip.Addr `cbor:"5,keyasint"`
-	// Audio is an answered call's encoded list of media.Spec, so that its audio need not wait for the claim.
+	// Audio is the encoded list of media.Spec of a call that is answered or has early media, so that its audio need not wait for the claim.
 	Audio []byte `cbor:"6,keyasint,omitempty"`
 	// LastAlive is set from a claim until the next save: when the last owner that ran the call was known to work.
 	LastAlive time.Time `cbor:"7,keyasint"`

@@ -166,6 +166,7 @@ func (j *judge) watch() {
 	switch left := j.leftover(); {
 	case left == "":
 		j.audit()
+		j.checkRinging()
 		j.finished = true
 	case w.now > runLimit:
 		w.fail("never cleared: %s", left)

@@ -10,17 +10,23 @@ import (
 
 func TestOfficeSeeds(t *testing.T) { playSeeds(t, DrawOffice, (*seedCount+4)/5) }
 
-func TestLampOfACallThatRangOnALostServerGoesOutAtOnce(t *testing.T) {
-	tellIn(t, Plan{Office: true}, func(s *stage) {
-		lamp := s.watch(s.carol.newConsole(), "dialog", alice)
-		caller := s.dial(s.carrier, alice)
-		s.mustRing(caller, s.alice)
-		s.shows(lamp, "early", always)
-		s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
-		if !s.await(lease.Cautious+500*time.Millisecond, func() bool { return lamp.shown == "terminated" }) {
-			s.broken("the lamp still shows %q", lamp.shown)
-		}
-	})
+func TestLampOfACallThatRangOnALostServerFollowsThatCall(t *testing.T) {
+	for unfinished, want := range map[bool]string{true: "terminated", false: "early"} {
+		tellIn(t, Plan{Office: true, Unfinished: unfinished}, func(s *stage) {
+			lamp := s.watch(s.carol.newConsole(), "dialog", alice)
+			caller := s.dial(s.carrier, alice)
+			callee := s.mustRing(caller, s.alice)
+			s.shows(lamp, "early", always)
+			s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
+			if s.pause(lease.Cautious + 500*time.Millisecond); lamp.shown != want {
+				s.broken("the lamp shows %q", lamp.shown)
+			}
+			if !unfinished {
+				callee.Answer()
+				s.shows(lamp, "confirmed", always)
+			}
+		})
+	}
 }
 
 func TestRecordGivesTheSilenceThatItsEndsHad(t *testing.T) {

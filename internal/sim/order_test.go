@@ -35,7 +35,7 @@ func (s *stage) ringingAt(p *party) int {
 func TestCalleeWhoseInviteCameAfterItsCancelDoesNotRingOn(t *testing.T) {
 	for _, after := range []time.Duration{0, 20 * time.Millisecond, time.Second} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
-			tell(t, func(s *stage) {
+			tellIn(t, Plan{Unfinished: true}, func(s *stage) { // At level 2 it would ring on.
 				w := s.world
 				s.dial(s.alice, bob)
 				deliver, refused := s.detainInvite(s.bob), false

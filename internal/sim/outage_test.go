@@ -194,8 +194,12 @@ func TestInviteRepeatedOnANewConnectionMakesOneCall(t *testing.T) {
 		caller := s.dial(s.alice, bob)
 		s.await(patience, func() bool { return len(w.judge.heads) > 0 })
 		w.faults.strike(Fault{Kind: Crash}, w.incarnations[s.owned().Owner].node)
-		if !s.await(5*time.Second, caller.Over) || caller.Status != 503 || len(w.judge.heads) != 1 {
-			s.broken("the attempt got %d, and made %d calls", caller.Status, len(w.judge.heads))
+		if s.pause(5 * time.Second); caller.Over() || len(s.bob.offered) != 1 || len(w.judge.heads) != 1 {
+			s.broken("the attempt got %d, and made %d calls that rang %d times", caller.Status, len(w.judge.heads), len(s.bob.offered))
+		}
+		s.bob.offered[0].Answer()
+		if !s.await(time.Second, caller.Up) {
+			s.broken("the caller is not answered on its new port")
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
@@ -16,12 +17,15 @@ import (
 	"stayline/internal/operation/admin/api"
 )
 
+// standardGreeting is a little more than it takes to say that an extension is not available.
+const standardGreeting = 8 * time.Second
+
 // office is the one of docs/office.md, with two of its phones.
 type office struct {
 	*site
 	reception, manager *phone
-	carrier, pbx       carrier
-	senders, calls     int
+	carrier            carrier
+	calls              int
 }
 
 // follow runs one of the page's commands on the page's own file, edited as a reader would.
@@ -48,24 +52,24 @@ func TestOfficeFromTheDocsWorksBeforeAndAfterAMachineLoss(t *testing.T) {
 	o.domain = "acme.example"
 	o.follow("csv", "import phones", strings.NewReplacer())
 	o.reception, o.manager = o.newPhone(linphone, setup{Provisioned: "change-me-100"}), o.newPhone(baresip, setup{Provisioned: "change-me-101"})
-	o.carrier, o.pbx = carrier{o.newClient("carrier")}, carrier{o.newClient("pbx")}
+	o.carrier = carrier{o.newClient("carrier")}
+	nettest.Must(t, os.WriteFile(filepath.Join(o.dir, "hello.wav"), toneFile(signals["main"], 2), 0o600))
 	// The office is kept open, since the test may run at any hour.
 	o.follow("yaml", "apply", strings.NewReplacer(
-		"198.51.100.20", o.carrier.IP.String(), "198.51.100.30", o.pbx.IP.String(), "mon-fri 08:30-17:30", "mon-sun 00:00-24:00", `"07-04", "12-24..01-01"`, ""))
+		"198.51.100.20", o.carrier.IP.String(), "mon-fri 08:30-17:30", "mon-sun 00:00-24:00", `"07-04", "12-24..01-01"`, ""))
 	o.carrier.sipp()
-	o.pbx.sipp()
 	o.manager.expect("Messages-Waiting: no")
-	o.workADay(1, func() {})
-	o.workADay(2, func() { o.takeOver(lose) })
+	o.workADay(func() {})
+	o.workADay(func() { o.takeOver(lose) })
 }
 
 // send runs another SIPp on a carrier's machine, for one call or request to the first server's address.
-func (o *office) send(on carrier, scenario, user string, data map[string]any) carrier {
-	o.senders++
-	c := carrier{&client{site: o.site, t: o.t, host: on.host, IP: on.IP, Dir: fmt.Sprint(on.Dir, o.senders)}}
-	nettest.Must(o.t, os.Mkdir(c.Dir, 0o700))
+func (s *site) send(on carrier, scenario, user string, data map[string]any) carrier {
+	s.senders++
+	c := carrier{&client{site: s, t: s.t, host: on.host, IP: on.IP, Dir: fmt.Sprint(on.Dir, s.senders)}}
+	nettest.Must(s.t, os.Mkdir(c.Dir, 0o700))
 	c.render(scenario, scenario, data)
-	c.run("sipp", "-sf", scenario, "-i", c.IP.String(), "-mi", c.IP.String(), "-p", strconv.Itoa(5070+o.senders), "-mp", strconv.Itoa(7000+10*o.senders),
+	c.run("sipp", "-sf", scenario, "-i", c.IP.String(), "-mi", c.IP.String(), "-p", strconv.Itoa(5070+s.senders), "-mp", strconv.Itoa(7000+10*s.senders),
 		"-rtp_echo", "-aa", "-nostdin", "-trace_logs", "-log_file", "/dev/stderr", "-m", "1", "-s", user, network.Host(0).ServiceAddress(0).String())
 	return c
 }
@@ -81,7 +85,7 @@ func (o *office) hungUp(calls int) {
 }
 
 // workADay does what the page says to try. The fault comes in the first call.
-func (o *office) workADay(day int, fault func()) {
+func (o *office) workADay(fault func()) {
 	reception, manager := o.reception, o.manager
 	customer := o.customerCalls()
 	reception.expect(`incoming call from "?Acme: \+12025550177`)
@@ -113,18 +117,24 @@ func (o *office) workADay(day int, fault func()) {
 	manager.hangUpOn(customer)
 	o.hungUp(2)
 
-	reception.say(reception.dial, reception.uri(manager.number()))
+	reception.dials("500", "main")
+	reception.presses(manager.number())
 	manager.expect(manager.ringing)
 	manager.say("%s", manager.hangUp)
-	o.pbx.rings()
-	o.pbx.talksWith(reception)
-	reception.hangUpOn(o.pbx)
-	o.hungUp(1)
-	if messages, _ := os.ReadFile(o.pbx.path("messages")); strings.Count(string(messages), "X-Stayline-Tenant: acme\r\nX-Stayline-Mailbox: 101") < day {
-		o.t.Errorf("the feature server was not told the mailbox:\n%s", messages)
-	}
-	o.send(o.pbx, "lamp.xml", manager.Extension, map[string]any{"Domain": o.domain, "Count": day})
-	manager.expect(fmt.Sprintf("Voice-Message: %d/0", day))
+	time.Sleep(standardGreeting + 3*time.Second)
+	reception.hangsUp()
+	manager.expect("Voice-Message: 1/0")
+	manager.say(manager.dial, manager.uri("*97"))
+	manager.expect(manager.connected)
+	time.Sleep(time.Second)
+	hears := manager.listen()
+	manager.presses("4711#1")
+	hears(reception.tone, "the message")
+	manager.expect("Voice-Message: 0/1")
+	manager.presses("7")
+	manager.expect("Voice-Message: 0/0")
+	manager.hangsUp()
+	o.hungUp(2)
 
 	manager.say(manager.dial, manager.uri("119"))
 	o.carrier.rings()

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
@@ -20,9 +21,10 @@ var tones = [clients]float64{1300, 1700, 2100, 2500}
 // model is how one kind of softphone is started and worked.
 type model struct {
 	start                                        func(*phone)
-	dial, answer, hangUp, hold, resume, transfer string // Its commands.
-	ringing, connected, held, ended              string // What it prints.
-	heard                                        string // The files that get what it hears.
+	dial, answer, hangUp, hold, resume, transfer string        // Its commands.
+	ringing, connected, held, ended              string        // What it prints.
+	keyTime                                      time.Duration // How long it takes to send a key.
+	heard                                        string        // The files that get what it hears.
 }
 
 var baresip = &model{
@@ -33,7 +35,7 @@ var baresip = &model{
 	},
 	dial: "/dial %s", answer: "/accept", hangUp: "/hangup", hold: "/hold", resume: "/resume", transfer: "/transfer %s",
 	ringing: `Incoming call`, held: `call: hold`, connected: `Call established`, ended: `terminated \(duration`,
-	heard: "dump-*-dec.wav",
+	heard: "dump-*-dec.wav", keyTime: 400 * time.Millisecond,
 }
 
 var linphone = &model{
@@ -50,7 +52,7 @@ var linphone = &model{
 	},
 	dial: "call %s", answer: "answer", hangUp: "terminate", hold: "pause", resume: "resume", transfer: "transfer %s",
 	ringing: `Receiving new incoming call`, held: `is now paused`, connected: `Call (\d+) with .* connected`, ended: `Call \d+ with .* ended`,
-	heard: "heard.wav",
+	heard: "heard.wav", keyTime: 1100 * time.Millisecond,
 }
 
 // setup is how a phone is connected.
@@ -60,6 +62,7 @@ type setup struct {
 	Transport string // udp if empty; tls brings SRTP with it.
 	Outbound  bool   // baresip uses RFC 5626.
 	Direct    bool   // baresip has no outbound proxy, so the domain must be its server's address.
+	Info      bool   // linphone sends its keys by INFO.
 	Interval  int    // Seconds between registrations: 600.
 	// Provisioned is its password, if its extension exists already. baresip then subscribes to its mailbox.
 	Provisioned string
@@ -96,7 +99,7 @@ func (s *site) newPhone(m *model, how setup) *phone {
 	if how.Provisioned == "" {
 		s.addPhone(directory.Phone{Extension: p.Extension, SRTP: how.Transport == "tls"})
 	}
-	nettest.Must(s.t, os.WriteFile(p.path("tone.wav"), toneFile(tones[index]), 0o600))
+	nettest.Must(s.t, os.WriteFile(p.path("tone.wav"), toneFile(tones[index], 300), 0o600))
 	m.start(p)
 	eventually(s.t, p.Extension+" is registered", func() bool { return p.source() != "" })
 	return p
@@ -200,6 +203,14 @@ func (p *phone) hangUpOn(other party) {
 	p.say("%s", p.hangUp)
 	p.expect(p.ended)
 	other.isHungUpOn()
+}
+
+// presses sends keys at a person's pace.
+func (p *phone) presses(keys string) {
+	for _, key := range keys {
+		p.say("%c", key)
+		time.Sleep(p.keyTime)
+	}
 }
 
 func (p *phone) holds() {

@@ -39,6 +39,7 @@ type site struct {
 	api      *api.Client
 	nodes    [servers]*exec.Cmd // By host.
 	nextHost network.Host
+	senders  int    // How many SIPp runs send has started.
 	repair   func() // Brings back the server that was last killed.
 }
 

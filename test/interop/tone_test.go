@@ -13,9 +13,9 @@ const (
 	frameBytes  = secondBytes / 50
 )
 
-// toneFile returns a WAV file with a tone that outlasts any test.
-func toneFile(hertz float64) []byte {
-	const size = 300 * secondBytes
+// toneFile returns a WAV file with a tone.
+func toneFile(hertz float64, seconds uint32) []byte {
+	size := seconds * secondBytes
 	le := binary.LittleEndian
 	wav := append(le.AppendUint32([]byte("RIFF"), 36+size), "WAVEfmt \x10\x00\x00\x00\x01\x00\x01\x00"...)
 	wav = append(le.AppendUint32(le.AppendUint32(wav, sampleRate), secondBytes), "\x02\x00\x10\x00data"...)

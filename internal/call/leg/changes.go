@@ -50,9 +50,9 @@ func (t *Turn) NoteIf(made bool, change Change) {
 // Saving returns what the step's changes so far need. A call that is not admitted has its first save still to come.
 func (t *Turn) Saving() Saving {
 	switch {
-	case t.changes&^Learnt != 0 || t.Save:
+	case t.changes&^Learnt != 0:
 		return SaveFirst
-	case (t.changes != 0 || t.SaveSoon) && t.Call.Status().Admitted:
+	case t.changes != 0 && t.Call.Status().Admitted:
 		return SaveSoon
 	}
 	return NoSave

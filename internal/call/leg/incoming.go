@@ -192,6 +192,7 @@ func (in *Incoming) settleFirst(s Side) {
 	case progress == 0 || progress == in.Status && !news && !in.remindAt.IsZero():
 	case in.Provisional != Unreliable && in.Exchange.Delayed(): // The first reliable response would need an offer, and we have none yet.
 	default:
+		s.NoteIf(in.Provisional != Unreliable, Requested) // Its RSeq.
 		if in.Status, in.remindAt = progress, s.Now.Add(ringingEvery); in.Provisional != Unreliable {
 			in.RSeq, in.Provisional = in.RSeq+1, AwaitingPrack
 			in.AwaitAck(s.Now)
@@ -216,6 +217,7 @@ func (in *Incoming) Describe(s Side) bool {
 	}
 	s.Session.SetLocal(d, s.Rand)
 	in.Exchange = in.Exchange.Sent()
+	s.Note(Agreed)
 	return ok
 }
 
@@ -295,6 +297,7 @@ func (in *Incoming) pracked(s Side, req *sipgo.Request) Reply {
 	}
 	if in.Provisional == AwaitingPrack {
 		in.Provisional, in.Timer = Reliable, txn.Timer{}
+		s.Note(Decided) // No copy of that response would draw another PRACK.
 	}
 	// A PRACK cannot refuse its offer (RFC 3262 §5), so one that we cannot take gets the last answer again.
 	offer, _ := readDescription(&req.MessageData)

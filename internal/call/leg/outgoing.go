@@ -8,6 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
@@ -71,6 +72,10 @@ type Outgoing struct {
 	Forks []fork `cbor:"30,keyasint,omitempty"`
 	// Early is what has been negotiated in its early dialogs, beyond their present sessions.
 	Early early `cbor:"40,keyasint,omitzero"`
+	// AskOnly says that its copies must not make the end ring, unless it does already. If it does not, the call is over.
+	AskOnly bool `cbor:"42,keyasint,omitempty" level:"2"`
+	// Unheard is set by an heir. A 200 of that time may have died with the owner, after waiting behind a slow save.
+	Unheard liveness.Outage `cbor:"-"`
 	// quiet counts the calls of CountQuiet since the end's last sign of life.
 	quiet    int
 	oversize oversize
@@ -180,7 +185,7 @@ func (o *Outgoing) request(s Side) dialog.Request {
 		supported += ", 100rel"
 	}
 	fields := s.wire().introduction().With("Supported", supported) + s.Timer.RequestFields() + o.Fields + o.Credentials.Fields
-	if s.State == Clearing {
+	if s.State == Clearing || o.AskOnly {
 		// An end that has the INVITE takes this for a copy, and repeats its response. Any other refuses it without
 		// ringing (RFC 3261 §8.2.2.3), and takes the original for a copy if that is still on its way.
 		fields = fields.With("Require", "x-cancelled")
@@ -256,7 +261,7 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 	case s.State != Clearing && !res.IsSuccess() &&
 		(o.Credentials.answer(s, res, o.dialog(s.Leg).URI(), o.content(s.Leg, "").Body) || o.first() && s.Timer.Raise(res)):
 		s.Queue.withdraw()
-		o.Seq, o.RSeq, o.Forks, o.Early = s.Next(), 0, nil, early{}
+		o.Seq, o.RSeq, o.Forks, o.Early, o.AskOnly = s.Next(), 0, nil, early{}, false
 		s.NoteIf(o.first() || o.replacing(), Requested)
 		o.startInTurn(s)
 		o.Limit(s, o.Patience)
@@ -269,7 +274,9 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 	case res.IsSuccess():
 		o.accepted(s, res)
 	default:
-		if s.State != Clearing {
+		if o.AskOnly && res.StatusCode == sipgo.StatusBadExtension {
+			s.Call.End(routing.ServerLost, s.Now)
+		} else if s.State != Clearing {
 			s.Call.Refused(s.Leg, res)
 		} else if o.Phase == CancelMissed && res.StatusCode == sipgo.StatusBadExtension {
 			o.clearUnanswered(s) // It may have answered the original, and forgotten that transaction.
@@ -312,7 +319,9 @@ func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
 
 // accepted takes the 200 to a first INVITE.
 func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
-	s.establish(res)
+	if s.establish(res); !o.Proceeding && !o.Unheard.To.IsZero() {
+		s.Life.Interrupt(o.Unheard, s.Now)
+	}
 	s.Life.CalleeAnswered(s.Now)
 	s.Out, s.NeedsBye, s.Ack = nil, true, Ack{Seq: o.Seq, Credentials: o.Credentials.Fields, Overdue: s.answerOverdue}
 	s.Replacement.noteAbilities(res)

@@ -86,7 +86,7 @@ func (s Presence) probed(res *sipgo.Response) {
 	case dialogFailed(res.StatusCode):
 		echo = liveness.Unreached
 	}
-	s.Save = s.Save || s.Life.HoldsBye() && res.IsSuccess() // Our BYE follows, after which an heir could not ask again.
+	s.NoteIf(s.Life.HoldsBye() && res.IsSuccess(), Witnessed) // Our BYE follows, after which an heir could not ask again.
 	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted, s.Now) && s.State != Clearing && !s.Reinvite.Wanted &&
 		(echo == liveness.Unknown || !s.askGently()) {
 		s.offers().want(0)
@@ -111,7 +111,8 @@ func showsEnd(res *sipgo.Response) bool {
 func (s Presence) settleNews() {
 	news := s.Life.TakeNews()
 	if s.Life.Answered() && !s.Call.Status().Recorded {
-		s.Save, s.SaveSoon = s.Save || news.SaveNow, s.SaveSoon || news.Save
+		s.NoteIf(news.SaveNow, Witnessed)
+		s.NoteIf(news.Save, Learnt)
 	}
 	if news.Returned && s.Ack.Exchange.Described() && sentNear(s.Ack.At, s.Life.Back()) {
 		s.Ack.send(s.Side, s.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.

@@ -55,7 +55,8 @@ func (s Recovery) RaiseEpoch(raised ident.Epoch) {
 }
 
 // TakeOver is RaiseEpoch after a crash. It allows for all that the old owners may have done after the last save.
-func (s Recovery) TakeOver(raised ident.Epoch) {
+// Unless it rings on, a first INVITE is about to be refused or cancelled.
+func (s Recovery) TakeOver(raised ident.Epoch, ringsOn bool) {
 	if s.State == Up && s.mayGoUnheard() {
 		s.Ack.addUnseen(s.Seq + 1)
 		for epoch := range raised {
@@ -67,7 +68,7 @@ func (s Recovery) TakeOver(raised ident.Epoch) {
 	s.RaiseEpoch(raised)
 	s.Reinvite, s.Path.Retries, s.Ack.Repeat = session.Schedule{Wanted: s.Ack.Overdue}, 0, true
 	if s.In != nil {
-		if s.In.AckInDoubt = true; s.In.Unanswered() {
+		if s.In.AckInDoubt = true; s.In.Unanswered() && !ringsOn {
 			s.In.Status = 0 // No provisional response need precede its refusal.
 		}
 	}
@@ -75,10 +76,10 @@ func (s Recovery) TakeOver(raised ident.Epoch) {
 	case out == nil:
 	case !out.first():
 		out.forget(s.Leg)
-	case s.State == Clearing || !s.Call.Status().Answered:
+	case s.State == Clearing || !ringsOn:
 		out.cancelAnew()
 	default:
-		// A transfer's target goes on ringing. Repeating the INVITE brings its last response again.
+		// Repeating the INVITE brings its last response again, or makes it ring if the first never left.
 		out.Phase, out.Client = Sent, s.wire().begin(sipgo.INVITE, out.Seq)
 		if !out.GiveUp.IsZero() {
 			out.GiveUp = s.Now.Add(PhonePatience)

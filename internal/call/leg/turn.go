@@ -104,13 +104,12 @@ type Stay struct {
 
 // Effects are what legs ask of their call's owner. Package call describes them.
 type Effects struct {
-	Save, SaveSoon bool
-	Messages       []Message
-	Phones         []Phone
-	Hosts          []sip.Host
-	Allocations    []Allocation
-	Reports        []netip.AddrPort
-	Stays          []Stay
+	Messages    []Message
+	Phones      []Phone
+	Hosts       []sip.Host
+	Allocations []Allocation
+	Reports     []netip.AddrPort
+	Stays       []Stay
 }
 
 // Locate asks for a phone's registrations.

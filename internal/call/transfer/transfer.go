@@ -204,7 +204,7 @@ func ParseReplaces(value string) (r Replaces) {
 	return r
 }
 
-// Matches reports whether it names the dialog.
+// Matches reports whether it names the dialog. An heir learns the tag of an end that rings only from its next response.
 func (r Replaces) Matches(d *dialog.Dialog) bool {
-	return d.CallID == r.CallID && d.LocalTag == r.Ours && d.RemoteTag == r.Theirs
+	return d.CallID == r.CallID && d.LocalTag == r.Ours && (d.RemoteTag == r.Theirs || d.RemoteTag == "")
 }

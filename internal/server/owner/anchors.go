@@ -182,7 +182,8 @@ func (o *Owner) reportFor(c *hosted, report media.Report) {
 		o.Orders.RemoveAnchor(c.id, c.epoch, report.Anchor)
 		return
 	}
-	if o.feed(c, call.Reported{Report: report}); report.Heard && c.missing() {
-		o.wake(c) // Until it has saved that the end is back, the next heir would bill none of the outage.
+	if o.feed(c, call.Reported{Report: report}); report.Heard && c.missing() || report.Played != 0 {
+		// Until it has saved that the end is back, the next heir would bill none of the outage. And a caller speaks after a beep.
+		o.wake(c)
 	}
 }

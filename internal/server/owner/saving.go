@@ -120,8 +120,14 @@ func (o *Owner) refused(c *hosted, err error) {
 	switch {
 	case c.admitted():
 		o.Log.Warn("the store refused a call's write", "call", c.id, "epoch", c.epoch, "error", err)
-	case !errors.Is(err, callstore.ErrTaken):
+	case errors.Is(err, store.ErrBusy):
 		o.Refuse(c.id, c.invite)
+	case !errors.Is(err, callstore.ErrTaken): // If the write was applied all the same, an heir goes on with the call.
+		o.Store.Find(c.id, func(head cluster.Head, err error) {
+			if err != nil || head.Gone {
+				o.Refuse(c.id, c.invite)
+			}
+		})
 	default: // The INVITE was a retransmission, and the call's owner repeats its last response.
 		c.queue = append(c.queue, call.Received{Message: c.invite.Message, Flow: c.invite.Flow, At: c.invite.At})
 	}

@@ -71,7 +71,7 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 	if st.saves {
 		st.summary = c.machine.Summary()
 	}
-	if st.summary.Answered && !st.summary.Ended {
+	if st.saves && !st.summary.Ended && (st.summary.Answered || slices.ContainsFunc(st.anchors, func(s media.Spec) bool { return s.Bridges() })) {
 		st.audio = codec.Encode(level.Trim(l, st.anchors))
 	}
 	return st

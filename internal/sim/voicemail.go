@@ -49,11 +49,6 @@ func (r *replicas) notes(prefix string) notes.Page {
 	return notes.Page(ledger.Inspect(r.ledger, &ledger.FindNotes{Prefix: prefix, Limit: math.MaxInt}))
 }
 
-// messages returns those of every mailbox.
-func (w *world) messages() []mailbox.Message {
-	return mailbox.ReadMessages(w.store.notes(notes.TenantPrefix))
-}
-
 // tendMailboxes goes on while there are drafts to deliver or lamps to light.
 func (r *replicas) tendMailboxes() {
 	if r.drafts != nil {

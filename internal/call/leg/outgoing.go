@@ -274,11 +274,12 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 	case res.IsSuccess():
 		o.accepted(s, res)
 	default:
-		if o.AskOnly && res.StatusCode == sipgo.StatusBadExtension {
+		switch unknown := res.StatusCode == sipgo.StatusBadExtension; {
+		case s.State != Clearing && o.AskOnly && unknown:
 			s.Call.End(routing.ServerLost, s.Now)
-		} else if s.State != Clearing {
+		case s.State != Clearing:
 			s.Call.Refused(s.Leg, res)
-		} else if o.Phase == CancelMissed && res.StatusCode == sipgo.StatusBadExtension {
+		case o.Phase == CancelMissed && unknown:
 			o.clearUnanswered(s) // It may have answered the original, and forgotten that transaction.
 		}
 		s.Out, s.Queue = nil, nil

@@ -68,6 +68,14 @@ func (v *View) Blocked(a, b ident.Incarnation) bool {
 	return says(a, b) || says(b, a)
 }
 
+// BeyondCut reports whether a parted server still lacks its link to one that works. It can be handed nothing, and takes
+// over only once those are fenced.
+func (v *View) BeyondCut(server Server) bool {
+	return server.Standing == Parted && v.Level >= level.Two && slices.ContainsFunc(server.Health.Links, func(l BadLink) bool {
+		return (l.Fault == NoAudio || l.Fault == NoSignalling) && v.Live(l.Peer)
+	})
+}
+
 // Thirds returns the other servers to which one can give a message for another.
 func (v *View) Thirds(from, to ident.Incarnation) []Server {
 	return slices.DeleteFunc(v.SortedServers(), func(s Server) bool {

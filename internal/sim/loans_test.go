@@ -54,10 +54,7 @@ func TestAStandbyThatMissedAHoldGetsNoLoan(t *testing.T) {
 		a, b := s.call(s.alice, outside, s.carrier)
 		s.pause(2 * steadyAfter)
 		holder := s.nodeOf(a)
-		holder.noSignallingTo = map[*node]time.Duration{}
-		for _, standby := range slices.Concat(s.standbysOf(a), s.standbysOf(b)) {
-			holder.noSignallingTo[standby] = w.now
-		}
+		s.block(&holder.noSignallingTo, slices.Concat(s.standbysOf(a), s.standbysOf(b))...)
 		began := w.now
 		if s.hold(a, b, true); w.now-began > 600*time.Millisecond {
 			s.broken("the hold took %v", w.now-began)
@@ -67,6 +64,36 @@ func TestAStandbyThatMissedAHoldGetsNoLoan(t *testing.T) {
 		s.pause(3 * time.Second)
 		s.hangUp(a, b)
 	})
+}
+
+// The standbys hear neither from the holder nor from the store, and the grantors' views are old too. So none of them knows of the drain.
+func TestAStandbyThatMissedAMoveGetsNoLoan(t *testing.T) {
+	tellEach(t, Plan{}, []int{0, 1, 2, 3}, func(s *stage, server int) {
+		w, holder := s.world, s.world.nodes[server]
+		s.pause(3 * steadyAfter)
+		behind := []*thread{w.nodes[4].main, w.nodes[5].main, w.nodes[6].main}
+		for _, standby := range w.store.view.Standbys[holder.current.self.Incarnation].List {
+			behind = append(behind, w.incarnations[standby.Server].renewer)
+			s.block(&holder.noSignallingTo, w.incarnations[standby.Server].node)
+		}
+		s.stopMirrors(true, behind...)
+		holder.current.server.Drain()
+		s.pause(time.Second)
+		w.faults.strike(Fault{Kind: Crash}, holder)
+		s.pause(time.Second)
+		s.stopMirrors(false, behind...)
+		s.pause(time.Second)
+		s.hangUp(s.call(s.alice, bob, s.bob))
+	})
+}
+
+func (s *stage) stopMirrors(stopped bool, of ...*thread) {
+	for _, m := range s.world.store.mirrors {
+		if slices.Contains(of, m.thread) {
+			m.busy = stopped
+			m.refresh()
+		}
+	}
 }
 
 func TestAHoldWaitsForNoStandbyBeyondItsSave(t *testing.T) {

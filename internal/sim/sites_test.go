@@ -143,3 +143,26 @@ func TestATryOfADeadUplinkIsShort(t *testing.T) {
 		f.unheard, f.unhearing = nil, nil
 	})
 }
+
+// Nothing can be handed across the cut, so the servers keep their work until they stop.
+func TestASiteThatIsDrainedInACutIsTakenOverWhenItStops(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, east, west []*node) {
+		s.cutSites(east, west)
+		s.talkFor(8*time.Second, time.Second, a, b)
+		working, epoch := s.nodeOf(a).site()[:2], s.owned().Epoch
+		for range 2 {
+			for _, n := range working {
+				n.current.server.Drain()
+			}
+			s.talkFor(5*time.Second, 0, a, b)
+		}
+		if s.replaced(2); s.owned().Epoch > epoch+1 {
+			s.broken("the call has gone from epoch %d to %d", epoch, s.owned().Epoch)
+		}
+		for _, n := range working {
+			s.world.faults.strike(Fault{Kind: Drain, For: 20 * time.Second}, n)
+		}
+		s.talkFor(5*time.Second, time.Second, a, b)
+		s.recovers()
+	})
+}

@@ -75,6 +75,34 @@ var mutants = []struct {
 		"media/relay", "FencedAndOlderSendersAreRefused", "",
 	},
 	{
+		"grantor grants beside a loan", []cut{{"cluster/lease/grantor_core.go", ` && now >= g.lentUntil\(\)`, ""}},
+		"cluster/lease", "StandbyHasItsLoan", "is not alone at the address",
+	},
+	{
+		"restarted grantor forgets its loans", []cut{{"cluster/lease/grantor_core.go", `g.assumedLoans = .*`, ""}},
+		"cluster/lease", "LoansExcludeEachOther", "is not alone at the address",
+	},
+	{
+		"quiet waits for no loan", []cut{{"cluster/lease/grantor_core.go", `g.quietAt\(\)`, "g.end()"}},
+		"cluster/lease", "AnotherHeirWaits", "is not alone at the address",
+	},
+	{
+		"new standbys are known beside an old loan", []cut{{"cluster/lease/grantor_loans.go", ` && now >= g.lentUntil\(\)`, ""}},
+		"cluster/lease", "NewStandbysAreKnown", "known after",
+	},
+	{
+		"a hold waits for no standby", []cut{{"server/standby/holder.go", `return unconfirmed`, "return unconfirmed && false"}},
+		"sim", "StandbyThatMissedAHold", "was told that it would not",
+	},
+	{
+		"an address leaves before its standbys know", []cut{{"server/standby/holder.go", `len\(h.replicasOf\(w.at.Addr\(\)\)\) == 0`, "w.at.Port() == 0"}},
+		"sim", "StandbyThatMissedAMove", "both serve an address",
+	},
+	{
+		"relay ignores a loan's end", []cut{{"media/relay/loans.go", `p == nil \|\| p.until == 0`, "true"}},
+		"media/relay", "StandbyRelaysOnlyWhile", "",
+	},
+	{
 		"gate ignores the deadline", []cut{{"cluster/gate/keeper.go", `int64\(clock.BootNow\(\)\) < k.until.Load\(\)`, "k.until.Load() != 0"}},
 		"cluster/gate", "KernelStops", "open at the deadline",
 	},
@@ -105,7 +133,7 @@ var mutants = []struct {
 		"sim", "EveryStep/internal/crash", "a saved call",
 	},
 	{
-		"heir does not wait for the old grant", []cut{{"cluster/lease/grantor_core.go", `c.reached\(now, g.end\(\)\)`, "true"}},
+		"heir does not wait for the old grant", []cut{{"cluster/lease/grantor_core.go", `c.reached\(now, g.quietAt\(\)\)`, "true"}},
 		"sim", "Seeds$", "acts after it was called quiet",
 	},
 	{

@@ -65,10 +65,10 @@ func (d *Drain) Begin() bool {
 	return d.alone() && !awaitsOne || !holds && d.calls.Empty()
 }
 
-// alone reports whether every live server is draining or unfit.
+// alone reports whether every live server is draining, unfit or out of reach.
 func (d *Drain) alone() bool {
 	for _, server := range d.View.Servers {
-		if server.Relieves() {
+		if server.Relieves() && !d.View.BeyondCut(server) {
 			return false
 		}
 	}

@@ -62,8 +62,9 @@ func (e *Entry) Publish() {
 	if self.Tries = 0; e.Ends.Silent() && e.View.Level >= level.Two {
 		self.Tries = e.Tries + 1
 	}
+	publishes := !was.Standing.SetAside() || was.Standing == cluster.Parted && e.View.Level >= level.Two
 	// Hints only grow while the links are the same, since each write spoils a fence that is on its way.
-	if found, had := e.Links, was.Health; !was.Standing.SetAside() && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
+	if found, had := e.Links, was.Health; publishes && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
 		self.Health = found
 	}
 	calm := e.Now().Sub(txn.Latest(e.Outages.leaseSince, e.TroubledAt))
@@ -92,7 +93,7 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 	faulty, rested := !f.FaultSince.IsZero(), now.Sub(f.GaveUpAt)
 	switch was := self.Standing; {
 	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt)) && another(doesBetter),
-		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && another(cluster.Server.Sound) && !holdsAny(view, self.Incarnation),
+		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && (another(cluster.Server.Sound) || view.BeyondCut(self)) && !holdsAny(view, self.Incarnation),
 		was == cluster.Limping && calm < max(steadyAfter, limpingProof) && another(limpsLess),
 		was == cluster.Unfit && (faulty || !f.Stored): // One that joins as unfit follows an incarnation whose writes hung.
 		return was

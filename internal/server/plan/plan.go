@@ -36,7 +36,7 @@ type spareAddress struct {
 
 // New plans for every fenced and draining server in the view.
 func New(view *cluster.View) *Plan {
-	plan := &Plan{view: view, candidates: candidates(view.SortedServers()), heirs: map[netip.Addr]ident.Incarnation{}}
+	plan := &Plan{view: view, candidates: candidates(slices.DeleteFunc(view.SortedServers(), view.BeyondCut)), heirs: map[netip.Addr]ident.Incarnation{}}
 	if len(plan.candidates) == 0 {
 		return plan
 	}

@@ -160,7 +160,7 @@ func TestASiteThatIsDrainedInACutIsTakenOverWhenItStops(t *testing.T) {
 			s.broken("the call has gone from epoch %d to %d", epoch, s.owned().Epoch)
 		}
 		for _, n := range working {
-			s.world.faults.strike(Fault{Kind: Drain, For: 20 * time.Second}, n)
+			s.world.faults.strike(Fault{Kind: Drain, For: 6 * time.Second}, n)
 		}
 		s.talkFor(5*time.Second, time.Second, a, b)
 		s.recovers()

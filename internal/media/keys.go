@@ -78,5 +78,5 @@ func (k *Keys) Take(report *Keyed) string {
 // RestartsKeys reports whether the owner has begun to collect afresh since an earlier Spec, after which it wants no older press.
 // An heir with such Keys has only lost what was not saved.
 func (s *Spec) RestartsKeys(earlier *Spec) bool {
-	return s.Epoch == earlier.Epoch && s.Keys.Listener == 0 && earlier.Keys.Listener != 0
+	return s.Epoch == earlier.Epoch && !earlier.Unclaimed && s.Keys.Listener == 0 && earlier.Keys.Listener != 0
 }

@@ -52,7 +52,7 @@ type event struct {
 // New returns a Listener whose name is not 0, and is no other's. Reopened says that the end has had another holder.
 func New(name uint64, keys media.Keys, reopened bool, now time.Duration) *Listener {
 	l := &Listener{name: name, keys: keys, opened: now, awaits: reopened || keys.Listener != 0}
-	if reopened && keys.Listener == 0 {
+	if reopened {
 		l.gap() // The last holder's first report may never have been saved.
 	}
 	return l

@@ -188,3 +188,13 @@ func survive(r *rand.Rand, packets []packet.RTP) string {
 	l.Follow(c.keys)
 	return c.typed + c.keys.Take(l.Keyed())
 }
+
+// An heir may open an anchor as it was last ordered, and then read a call that had not saved its first listener.
+func TestAnHeirWhoseFirstSpecWasNeverSavedOwnsToAGap(t *testing.T) {
+	ordered, saved := media.Spec{Keys: media.Keys{On: true, Listener: 1}, Unclaimed: true}, media.Spec{Keys: media.Keys{On: true}}
+	l := New(2, ordered.Keys, true, 0)
+	l.Follow(saved.Keys)
+	if restarts, got := saved.RestartsKeys(&ordered), saved.Keys.Take(l.Keyed()); restarts || got != "?" {
+		t.Errorf("%q, restarted: %t", got, restarts)
+	}
+}

@@ -27,4 +27,10 @@ The first three pairs stopped the server as its drain was ending and settled for
 
 **What is left.** With 48 busy loops on the three cores, a drain with floating addresses lost no call but had a gap of 351 ms, in one run. Calls that the drain did not touch had the same gap at the same instant, so a server was probably without a core. The lost call of seed 280501 is still not traced.
 
+**A cause that was ours.** A drain's burst of allocations [set off the collector](collector-in-a-takeover.md) in its heirs. No collection starts then any more.
+
+**A host that withholds its cores.** Seed 280501 ran twelve times on a virtual machine with 32 cores. In the eight runs in which the lab was at most 113 ms late, the worst gap in the drain was 59 to 108 ms.
+In three the lab was 273 to 414 ms late, and the drain had 204 to 269 ms, with three different builds; untouched calls had more each time. In one the lab was 4.4 s late. That run of fcf2955 replaced healthy servers,
+had silences of 14 s, and lost calls. A listener hangs up after 6 to 15 s of silence, which is the likely end of the first run's call too.
+
 **Test.** `TestADrainsMovesOffAFixedAddressAreSpreadOut`. For the lost call: `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.

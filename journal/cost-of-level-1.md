@@ -15,9 +15,25 @@
 
 **The new build is worse**: the worst silence by a third, and processor time by 1 to 8% in each pair. No run lost a call or a record. The failure was the drain's gap.
 
-The cause is not traced. Untouched calls suffer too, which suggests a busier machine rather than a slower takeover. Four changes add steady work, and none has been measured alone at this size:
+Untouched calls suffered too, which suggested a busier machine rather than a slower takeover. Four changes that add steady work were suspected:
 
 - The gate stamps and checks the age of each audio packet.
 - A silent phone on TCP or TLS gets OPTIONS every 0.7 s, and each needs a mark.
 - The relay guards each packet against a panic.
 - The lab's own network changed, and so did its judge.
+
+## Traced
+
+The same scenario, cut to 58 s, ran with each lab and each build of the nodes in turn. These are the runs in which the cores did not wait for their host:
+
+| Lab | Nodes | Worst silence at the loss, ms | Collections just after it | The servers' processor time, over the lab's own |
+|---|---|---|---|---|
+| fcf2955 | fcf2955 | 216 | 7 | 2.39 |
+| New | fcf2955 | 104; and 107 and 158 just after a crowded run | 4; 3, 3 | 2.34; 2.39, 2.38 |
+| New | 80de31e | 184, 155 | 3, 6 | 2.42, 2.42 |
+| New | With [the node's own collections](collector-in-a-takeover.md), and witnesses | 106, 133 | 0, 0 | 2.47, 2.45 |
+
+**The worst silence was the collector's**, in both builds. fcf2955 alone spans 104 to 216 ms, by whether a collection catches an heir's audio. So three runs of each cannot show that level 1 made it worse, though its runs do lie higher.
+The lab's changes cost nothing that shows. All of level 1's steady work costs the servers about 2%, so its parts were not timed alone. The later build takes 1.5% more, of which the notes to [witnesses](bug-srtp-replay-of-a-talking-end.md) are probably most.
+
+The worst gap in the drain was 59 ms twice with fcf2955, 108 and 84 with 80de31e, and 70 and 76 with the last build.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math/bits"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -40,6 +39,7 @@ type heap struct {
 // collector decides when the heap is collected.
 type collector struct {
 	member  bool
+	percent int       // The runtime's own limit; 0 until it is set.
 	changes int       // See changesIn.
 	calmAt  time.Time // No collection starts before then.
 }
@@ -50,7 +50,7 @@ func (n *node) paceCollector(ctx context.Context) error {
 	read := func(i int) int { return int(samples[i].Value.Uint64()) }
 	c := collector{member: n.cfg.Member}
 	var h heap
-	var percent, cycles, allocatedAtCycle, allocatedAtPace int
+	var cycles, allocatedAtCycle, allocatedAtPace int
 	for look := time.Duration(0); os.Getenv("GOGC") == "" && clock.Pause(ctx, weighEvery); look += weighEvery {
 		if metrics.Read(samples); read(3) != cycles {
 			cycles, allocatedAtCycle = read(3), read(2)
@@ -59,11 +59,11 @@ func (n *node) paceCollector(ctx context.Context) error {
 		if look%paceEvery == 0 {
 			h.directory, h.allocated, allocatedAtPace = n.provisioning.Current().Table().Size(), read(2)-allocatedAtPace, read(2)
 		}
-		switch calm := c.isCalm(n.view.Load(), time.Now()); {
-		case calm && c.limit(h) != percent:
-			percent = c.limit(h)
-			debug.SetGCPercent(percent)
-		case calm && h.garbage > c.room(h):
+		calm := c.isCalm(n.view.Load(), time.Now())
+		if c.adjust(h, calm) {
+			debug.SetGCPercent(c.percent)
+		}
+		if calm && h.garbage > c.room(h) {
 			runtime.GC()
 		}
 	}
@@ -102,8 +102,14 @@ func (c *collector) room(h heap) int {
 	return max(min(h.live-h.directory, h.allocated), serverHeadroom)
 }
 
-// limit is the percentage at which the runtime steps in. It is a power of two, because each change stops the world.
-func (c *collector) limit(h heap) int {
+// adjust reports whether the runtime's limit has to change. That stops the world, so it has some play, and waits for calm
+// unless the heap could otherwise grow out of bounds.
+func (c *collector) adjust(h heap, calm bool) bool {
 	const leastLive = 16 << 20
-	return 1 << bits.Len(uint(100*(c.room(h)+reserve)/max(h.live, leastLive)))
+	least := 100*(c.room(h)+reserve)/max(h.live, leastLive) + 1
+	if c.percent != 0 && c.percent <= least*3/2 && (c.percent >= least || !calm) {
+		return false
+	}
+	c.percent = least * 5 / 4
+	return true
 }

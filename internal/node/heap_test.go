@@ -26,7 +26,8 @@ func TestTheHeapsRoomLeavesOutTheDirectory(t *testing.T) {
 		{2000, 70, calm, true, 1930},
 	} {
 		h, collector := heap{live: c.liveMiB << 20, directory: c.directoryMiB << 20, allocated: c.allocatedMiB << 20}, collector{member: c.member}
-		if room, limit := collector.room(h), collector.limit(h)*h.live/100; room != c.wantMiB<<20 || limit < room+reserve || limit > 2*(room+reserve) {
+		collector.adjust(h, true)
+		if room, limit := collector.room(h), collector.percent*h.live/100; room != c.wantMiB<<20 || limit < room+reserve || limit > (room+reserve)*3/2 {
 			t.Errorf("%+v gave a room of %d MiB and a limit of %d", c, room>>20, limit>>20)
 		}
 	}
@@ -46,5 +47,15 @@ func TestNoCollectionStartsSoonAfterAFenceOrAMove(t *testing.T) {
 		if change(); c.isCalm(view, now) || c.isCalm(view, now.Add(putOff-1)) {
 			t.Error("it is not put off")
 		}
+	}
+}
+
+// In a rolling restart, a node that has just started may see no calm for minutes.
+func TestAHeapThatGrowsWithoutCalmStaysBounded(t *testing.T) {
+	var c collector
+	c.adjust(heap{live: 10 << 20}, true)
+	grown := heap{live: 200 << 20}
+	if c.adjust(grown, false); c.percent*grown.live/100 > (serverHeadroom+reserve)*3/2 {
+		t.Errorf("it may grow by %d%%", c.percent)
 	}
 }

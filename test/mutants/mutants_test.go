@@ -130,7 +130,7 @@ var mutants = []struct {
 				}
 				st.effects.Send = nil
 			}`}},
-		"sim", "EveryStep/internal/crash", "a saved call",
+		"sim", "NoAnsweredCallOnFixedAddresses", "a saved call",
 	},
 	{
 		"heir does not wait for the old grant", []cut{{"cluster/lease/grantor_core.go", `c.reached\(now, g.quietAt\(\)\)`, "true"}},

@@ -25,6 +25,7 @@ const (
 // Listener is one holder's time of collecting an end's digits.
 type Listener struct {
 	name    uint64
+	follows uint64 // The listener before it.
 	keys    media.Keys
 	opened  time.Duration
 	awaits  bool // It has yet to hear the end, which had another holder.
@@ -51,7 +52,7 @@ type event struct {
 
 // New returns a Listener whose name is not 0, and is no other's. Reopened says that the end has had another holder.
 func New(name uint64, keys media.Keys, reopened bool, now time.Duration) *Listener {
-	l := &Listener{name: name, keys: keys, opened: now, awaits: reopened || keys.Listener != 0}
+	l := &Listener{name: name, follows: keys.Listener, keys: keys, opened: now, awaits: reopened || keys.Listener != 0}
 	if reopened {
 		l.gap() // The last holder's first report may never have been saved.
 	}
@@ -59,7 +60,14 @@ func New(name uint64, keys media.Keys, reopened bool, now time.Duration) *Listen
 }
 
 // Follow takes the Keys of a new Spec.
-func (l *Listener) Follow(keys media.Keys) { l.keys = keys }
+func (l *Listener) Follow(keys media.Keys) {
+	// Keys that go back to its predecessor were not saved. Any other listener has come in between, after presses that the call has.
+	replaced := keys.Listener != l.name && keys.Listener != l.follows
+	if l.keys = keys; replaced {
+		l.follows, l.presses = keys.Listener, nil
+		l.add(media.Press{Key: media.Gap})
+	}
+}
 
 // Keyed returns what the call has yet to take, or nil.
 func (l *Listener) Keyed() *media.Keyed {

@@ -198,3 +198,21 @@ func TestAnHeirWhoseFirstSpecWasNeverSavedOwnsToAGap(t *testing.T) {
 		t.Errorf("%q, restarted: %t", got, restarts)
 	}
 }
+
+// A standby may listen in between, as while the holder stalls.
+func TestAListenerThatGetsTheCallBackRepeatsNoDigit(t *testing.T) {
+	p, c := &phone{step: 160}, caller{keys: media.Keys{On: true}}
+	holder := New(1, c.keys, false, 0)
+	for i, key := range []byte("1234") {
+		p.packets = nil
+		if p.press(key, 2); i == 2 {
+			c.listen(New(2, c.keys, true, 0), p.packets)
+			holder.Follow(c.keys)
+		} else {
+			c.listen(holder, p.packets)
+		}
+	}
+	if c.typed != "12?3?4" {
+		t.Errorf("%q", c.typed)
+	}
+}

@@ -106,7 +106,7 @@ func (h *Holder) Install(spec media.Spec) error {
 	}
 	was, copied := address.anchors[spec.Anchor]
 	switch {
-	case spec.Unsaved || !spec.Peer.IsValid() && !spec.Music.On && spec.Prompt == (media.Prompt{}):
+	case spec.Unsaved || !spec.Peer.IsValid() && !spec.Music.On && spec.Codecs == (media.Codecs{}):
 		h.Withdraw(spec.Anchor)
 	case was != spec:
 		address.anchors[spec.Anchor] = spec

@@ -154,7 +154,11 @@ type (
 	// AnchorLost says that an anchor could not be reopened, so that its end needs a new one.
 	AnchorLost struct{ Anchor netip.AddrPort }
 	// Resumed says that the server could send nothing from Since until Until, or else until now. It comes before any event of that time.
-	Resumed struct{ Since, Until time.Time }
+	Resumed struct {
+		Since, Until time.Time
+		// Forerun is for how long before Since it could already save nothing.
+		Forerun time.Duration
+	}
 	// Unreached says that the holder of some addresses reached no end from Since until Until, and was not replaced.
 	Unreached struct {
 		IPs   []netip.Addr `cbor:"1,keyasint"`

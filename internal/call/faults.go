@@ -146,7 +146,7 @@ func (s faults) resumed(e Resumed) {
 	if s.FaultAt = e.Since; interrupted {
 		s.noteSilence(o)
 		for _, l := range s.Legs {
-			s.On(l).Recovery().Interrupt(o)
+			s.On(l).Recovery().Interrupt(Outage{From: o.From.Add(-e.Forerun), To: o.To})
 			l.Life.InterruptReports(o)
 		}
 	}

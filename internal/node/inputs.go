@@ -87,7 +87,7 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		at := in.timeOf(verdict.At)
 		in.loop.Post(func() {
 			in.log.Warn("lease lapsed")
-			in.server.Suspended(at)
+			in.server.Suspended(at, verdict.Lasted)
 		})
 	case lease.Suspected:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)

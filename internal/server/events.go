@@ -138,10 +138,12 @@ func (s *Server) Granted() {
 	s.reconcile()
 }
 
-// Suspended says that the lease lapsed at the given time. The server keeps its state, in case nobody fences it.
-func (s *Server) Suspended(at time.Time) {
+// Suspended says that the lease lapsed at the given time, so long after its last renewal. The server keeps its state, in case
+// nobody fences it.
+func (s *Server) Suspended(at time.Time, lasted time.Duration) {
 	s.outages.SetLeased(false)
 	s.suspend(at)
+	s.outages.Unrenewed(at.Add(-lasted))
 }
 
 // Interrupted says that the gate has been shut since the given time and is open again, whatever the lease did.

@@ -167,6 +167,7 @@ func (s *Server) wire(cfg Config) {
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
 		Env: env, Entry: s.entry, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
 		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome, Raise: cfg.Raise,
+		Waiting: func() time.Time { return s.owner.WaitingSince() },
 		Working: func() bool { return s.addresses.HoldsAny() || !s.owner.Empty() },
 	})
 	responses := holder.NewResponses()

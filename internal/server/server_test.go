@@ -38,13 +38,13 @@ func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {
 		"the gate shut long before the lease lapsed": func(s *Server, loop *looptest.Loop) {
 			shutAt := loop.Now()
 			loop.Advance(time.Second)
-			s.Suspended(loop.Now())
+			s.Suspended(loop.Now(), 0)
 			s.Interrupted(shutAt)
 			s.Granted()
 		},
 		"the link is found broken after a long suspension": func(s *Server, loop *looptest.Loop) {
 			loop.Advance(time.Second)
-			s.Suspended(loop.Now())
+			s.Suspended(loop.Now(), 0)
 			loop.Advance(2 * router.ReplayTime)
 			s.Granted()
 			s.Gap(owner)

@@ -389,3 +389,32 @@ func TestSilentEndThatHangsUpLateInAnOutageIsBilledToItsFirstCopy(t *testing.T) 
 		s.expectBill(caller, caller, 200*time.Millisecond)
 	})
 }
+
+// The store takes the owner's heartbeats, but not the save of a hold, behind which the BYE waits.
+func TestHeirDoesNotBillPastAByeThatWaitedForASlowSave(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.heldByCallee()
+		owner := s.owner()
+		w.store.savesStalled = w.now + 5*time.Second
+		callee.Hold(true, func(int) {})
+		s.pause(200 * time.Millisecond)
+		callee.HangUp(trace.HungUp)
+		s.pause(4 * time.Second)
+		w.faults.strike(Fault{Kind: Crash}, owner.node)
+		s.expectBill(caller, callee, billingError)
+	})
+}
+
+// A short freeze of every machine stretches the leases, which then hide the next fault for over a second.
+func TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease(t *testing.T) {
+	tellIn(t, Plan{Lease: 400 * time.Millisecond}, func(s *stage) {
+		_, callee := s.heldByCallee()
+		s.world.faults.strike(Fault{Kind: Blackout, For: time.Second}, s.owner().node)
+		s.pause(2 * time.Second)
+		callee.Drop(trace.HungUp)
+		s.pause(time.Second)
+		s.loseMajority(40 * time.Second)
+		s.pause(time.Minute)
+	})
+}

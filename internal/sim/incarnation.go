@@ -191,7 +191,7 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 		in.loop.Post(in.server.Granted)
 	case lease.Suspended:
 		at := in.loop.Now().Add(time.Duration(float64(verdict.At.Sub(in.node.boot())) / in.node.rate))
-		in.loop.Post(func() { in.server.Suspended(at) })
+		in.loop.Post(func() { in.server.Suspended(at, verdict.Lasted) })
 	case lease.Suspected:
 		in.loop.Hurry(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:

@@ -84,6 +84,9 @@ func (l *ledgerLog) lane(first int, urgent bool) *lane {
 		first++
 	}
 	l.lanes[first].stalled = &l.world.store.ledgerStalled
+	if first == 0 && l.world.store.savesStalled > l.world.now {
+		l.lanes[first].stalled = &l.world.store.savesStalled
+	}
 	return &l.lanes[first]
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -25,7 +26,7 @@ func tell(t *testing.T, story func(*stage)) {
 
 func tellIn(t *testing.T, plan Plan, story func(*stage)) Outcome {
 	t.Helper()
-	plan.Servers, plan.Separate, plan.Lease, plan.Calls = 4, true, lease.Cautious, []string{t.Name()}
+	plan.Servers, plan.Separate, plan.Lease, plan.Calls = 4, true, cmp.Or(plan.Lease, lease.Cautious), []string{t.Name()}
 	stories[t.Name()] = story
 	defer delete(stories, t.Name())
 	outcome := play(plan)

@@ -31,6 +31,8 @@ type replicas struct {
 	urgentStalled time.Duration // Until when a story keeps the root's urgent writes waiting.
 	ledger        *ledger.State
 	ledgerStalled time.Duration // Until when it waits, besides.
+	// savesStalled holds up only the writes to the ledger that are not urgent.
+	savesStalled time.Duration
 	// drafts says when each may be delivered. It is nil while no mailbox needs tending.
 	drafts map[files.ID]time.Duration
 	// spoil, if a story sets it, decides whether a batch arrives whole, and what its result is.

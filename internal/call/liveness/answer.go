@@ -76,6 +76,8 @@ func (e *Evidence) allowForDelay() {
 	for _, l := range append(slices.Clip(e.signal), lapse{Outage: trouble}) {
 		// The gaps between copies double, and the network may lose one more.
 		reaches := a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
+		// The lapse may have been longer than anybody knows, and the callee's audio says that it was.
+		reaches = reaches || a.At.Sub(e.Answer.Shown) > txn.T1 && a.At.Sub(l.To) < twoCopies
 		// A holder that had missed nothing took it in another server's lapse.
 		spared := !a.Late && !a.Stream && l.To.After(a.At)
 		if l.To.After(e.rang) && a.At.Sub(l.From) > closeEnough && reaches && !spared {
@@ -143,6 +145,7 @@ func (e *Evidence) heard(h hearing) {
 	}
 	if !h.last.Before(first) && h.last.After(e.Answer.Given) {
 		e.Acknowledged(first)
+		e.allowForDelay()
 	}
 }
 

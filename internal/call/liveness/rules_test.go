@@ -236,3 +236,14 @@ func TestBillWhoseBoundsLeaveNoRoomForErrorHasADoubt(t *testing.T) {
 		t.Error("it has none")
 	}
 }
+
+func TestAudioBeforeACalleesAnswerShowsThatAShortLapseLostThat(t *testing.T) {
+	s := &story{Watch: new(NewWatch(start))}
+	s.outage(1, 1.02)
+	s.CalleeAnswered(at(4))
+	s.AnswerArrived(Arrival{At: at(4)})
+	s.Report(media.Report{At: at(5), Heard: true, Began: 3900 * time.Millisecond, Listened: 4 * time.Second})
+	if earliest := s.Bill().Start.Earliest; !earliest.Equal(start) {
+		t.Errorf("it answered at %v or later", earliest.Sub(start))
+	}
+}

@@ -190,7 +190,7 @@ func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
 func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
 	if c.holding() && now >= c.until {
 		c.state = Suspended
-		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspended, Incarnation: c.self, At: c.until})
+		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspended, Incarnation: c.self, At: c.until, Lasted: c.until.Sub(c.renewed)})
 	}
 }
 

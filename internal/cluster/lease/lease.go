@@ -160,6 +160,8 @@ type Verdict struct {
 	// At, with Suspended, is when the lease ran out. A freeze may lie before the verdict, or between it and its reader.
 	// With Lent, it is when the loan ends.
 	At clock.Boot
+	// Lasted, with Suspended, is how long before At a majority last renewed it; zero if that is not known.
+	Lasted time.Duration
 	// Standby goes with Lent and LoanOver, and Rev with StandbysKnown.
 	Standby cluster.Standby
 	Rev     store.Revision

@@ -24,6 +24,10 @@ const (
 // HeartbeatConfig is what a Heartbeat needs.
 type HeartbeatConfig struct {
 	*part.Env
+	// Waiting, if set, returns the arrival of the first hang-up that its call has not saved, or zero. A slow store may
+	// take a heartbeat long before that save.
+	Waiting func() time.Time
+
 	Entry   *Entry
 	Outages *Outages
 	Reach   *Reach
@@ -80,7 +84,11 @@ func (h *Heartbeat) beat(takenUntil time.Time) {
 		return
 	}
 	h.beatSent = h.Now()
-	alive := txn.Earliest(h.lastAlive(), takenUntil)
+	var waiting time.Time
+	if h.Waiting != nil {
+		waiting = h.Waiting()
+	}
+	alive := txn.Earliest(h.lastAlive(), takenUntil, waiting)
 	early := h.waking() || !h.Outages.unsavedSince.IsZero()
 	h.Store(alive, func() {
 		if early { // It dates a loss too early as soon as the calls have saved the outage.

@@ -29,6 +29,7 @@ type Outages struct {
 	beganAt     time.Time
 	leaseSince  time.Time // Zero unless the lease holds.
 	suspendedAt time.Time // Zero unless the lease has lapsed or the gate is shut.
+	renewedAt   time.Time // The last renewal before the lease lapsed in the present outage; else zero.
 	awakeAt     time.Time // When the loop last ran.
 	pausedAt    time.Time // The end of its last pause, however short, that could make a BYE late.
 	thawedAt    time.Time // The end of its last stall.
@@ -70,6 +71,15 @@ func (o *Outages) Suspend(at time.Time) {
 	if !o.Suspended() || at.Before(o.suspendedAt) {
 		o.suspendedAt = at
 	}
+}
+
+// Unrenewed says when a lease that has lapsed was last renewed.
+func (o *Outages) Unrenewed(since time.Time) { o.renewedAt = txn.Earliest(o.renewedAt, since) }
+
+// Forerun is for onResume. It returns for how long the store had been out of reach when the outage began, beyond the error
+// of any fault's date. A lease that slow renewals have stretched hides a fault for so long.
+func (o *Outages) Forerun(began time.Time) time.Duration {
+	return max(0, began.Sub(cmp.Or(o.renewedAt, began))-txn.T1)
 }
 
 // Resume ends the present outage.
@@ -142,4 +152,5 @@ func (o *Outages) resumed(since time.Time) {
 		o.backAt = o.Now()
 	}
 	o.onResume(since)
+	o.renewedAt = time.Time{}
 }

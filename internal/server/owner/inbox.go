@@ -9,6 +9,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part"
 	"stayline/internal/server/router"
+	"stayline/internal/sip/txn"
 )
 
 // Deliver takes the message if this server runs its call.
@@ -53,6 +54,7 @@ func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
 		// end was there, which the call would doubt after the move.
 		if tellsOfHangUp(received.Message) {
 			o.tellMoves(c)
+			c.hangUpAt = txn.Earliest(c.hangUpAt, received.At)
 		}
 		o.feed(c, received.Received())
 	}

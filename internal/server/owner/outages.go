@@ -17,7 +17,7 @@ const keptOutages = 16
 // Resume tells each call of an outage that has just ended, before anything that happened in it.
 func (o *Owner) Resume(since time.Time) {
 	o.accountFor(since)
-	outage := call.Resumed{Since: since, Until: o.Now()}
+	outage := call.Resumed{Since: since, Until: o.Now(), Forerun: o.Outages.Forerun(since)}
 	if outage.Until.Sub(since) >= txn.T1 {
 		o.outages = append(o.outages[max(0, len(o.outages)-keptOutages+1):], outage)
 	}
@@ -68,10 +68,24 @@ func precedesOutage(event call.Event) bool {
 	return false
 }
 
+// WaitingSince returns the arrival of the first message that tells of a hang-up and has not been saved, or zero.
+func (o *Owner) WaitingSince() (first time.Time) {
+	for _, c := range o.calls {
+		if !c.busy && len(c.queue) == 0 {
+			c.hangUpAt = time.Time{}
+		}
+		first = txn.Earliest(first, c.hangUpAt)
+	}
+	return first
+}
+
 // noteSaved follows a call's save, or its leaving. Until every call has saved an outage, an heir must learn of that
 // from the server's heartbeat.
 func (o *Owner) noteSaved(c *hosted) {
 	untold := func(event call.Event) bool { _, resumed := event.(call.Resumed); return resumed }
+	if len(c.queue) == 0 {
+		c.hangUpAt = time.Time{}
+	}
 	if o.unsaved[c] && !slices.ContainsFunc(c.queue, untold) {
 		if delete(o.unsaved, c); len(o.unsaved) == 0 {
 			o.Outages.Saved()

@@ -99,11 +99,13 @@ type hosted struct {
 	id      ident.CallID
 	machine call.Machine
 	// stored and epoch are unset until the call is admitted.
-	stored  callstore.Version
-	epoch   ident.Epoch
-	via     netip.Addr // Under which this server last saved it.
-	near    netip.Addr // Where its phone is, and so where a carrier's anchor goes best.
-	planned bool       // This epoch came by handover.
+	stored callstore.Version
+	epoch  ident.Epoch
+	via    netip.Addr // Under which this server last saved it.
+	// hangUpAt is the arrival of the first hang-up that it may not have saved.
+	hangUpAt time.Time
+	near     netip.Addr // Where its phone is, and so where a carrier's anchor goes best.
+	planned  bool       // This epoch came by handover.
 
 	queue []call.Event
 	// busy is set from the start of a step until its effects are carried out, which may wait for the store.

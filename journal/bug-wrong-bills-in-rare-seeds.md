@@ -1,21 +1,48 @@
-# About one seed in 5,000 still gives a wrong bill
+# About one seed in 5,000 gave a wrong bill
 
-**Open.**
+**Fixed,** but for [what is left](#what-is-left).
 
-**Found by** the simulation at 1048c6f2, in seeds that no fix had seen. Two of 28,000 usual ones failed, two of 5,600 harsh ones, three of 2,800 silent ones, and one of 2,800 drains.
+**Found by** the simulation at 1048c6f2, in eight seeds that no fix had seen. Fresh seeds and a lab with slow disks then found the others below.
 
-| Seed | How it shows | What the end's evidence says |
+## The common cause
+
+A bill's bounds rested on estimates: the date of a fault, one gap between two datagrams, or a heartbeat. When the estimate was wrong, so was the bound, and the record had too little doubt. Three rules replace them.
+
+1. **A callee's answer is bounded by proof alone.** If any trouble may have lost a copy of its 200, it may have answered at any time since it last rang. The trouble's date no longer enters.
+2. **No single datagram dates a BYE.** A gap between two copies is a guess until a further copy confirms it.
+3. **A heartbeat vouches only for what is saved.** It carries the arrival of the first hang-up that is not.
+
+| Seeds | Cause | Change |
 |---|---|---|
-| Harsh 5000626 | A callee's leg is 27 s short, without a doubt. | Its 200 came 7 s after a long outage, and so was not marked as late. |
-| 5032574 | A callee's leg is 2.5 s short or more, without a doubt. | Its 200 was marked as late after two drains, but with no outage to go back to. |
-| 5032961 | A call is just over 1 s long, without a doubt. | Two later copies of its BYE came 0.49 s apart, and passed for the first two. |
-| Silent 5020124 | A call is 1.4 s longer than could be known, within its doubt. | Not read. |
-| Silent 5060243, drain 5060067 | Calls are 7 and 1.06 s shorter than could be known, within their doubts. | Not read. |
-| Silent 5050092 | A call is 2.1 s short and has a doubt, though a witness survived. | Not read. |
-| Harsh 5060441 | A call is 1.2 s long, without a doubt. | Not read. |
+| Harsh 5000626; 5032574, 12024940, 15002480, 15028981; loan 143 | The holder had forgotten the fault or its beginning, or the fault was dated too late. | Rule 1. Audio from before the 200 also shows that copies were lost. |
+| Site 501479 | The network repeated a 180 after the 200 had been lost. | One that closely follows a lapse counts as of 1 s earlier. |
+| 5032961; harsh 5060441 | A stray copy, or one read at a thaw, made a gap of 0.5 s. | Rule 2 |
+| The lab with syncs of 2 s: 2 to 4 s too long | An urgent heartbeat overtook the save of a BYE. | Rule 3 |
+| Default lease 58 | The bounds left 985 ms, and one of them was 100 ms off. | A doubt is stated from 850 ms on. |
+| Silent 5060243 | A 200 to OPTIONS was thrown out, though it came before touch was lost. | Only later ones are. |
+| Drain 5060067, 12002144 | Trouble that was over while the end still talked made its BYE late. | It no longer does. |
+| Silent 5050092, 13008016, 13032961, 13082543 | An end was out of touch, and its re-INVITE showed nothing. | Its ACK on a connection brings it back. On UDP it is probed at once, and the re-INVITE counts if no BYE comes. |
+| Silent 5020124, 13075473 | A lease that had been stretched to 1.4 s dated an outage that much late. | The presumption ends 0.5 s after the last renewal. |
+| Silent 12002136, 12002332, 12002361 | The 481 to our BYE was not saved, and an heir billed until that BYE. | It is saved. |
+| Silent 12001653; drain 12001794 | A planned move was taken to have begun 0.5 s earlier, and half of a BYE's possible delay was taken off. | The move has its own date, and copies are drawn. |
+| Harsh 13017632 | A few probes that failed just after an outage voided an anchor's witness of all of it. | They do so only if they go on failing for 1 s. |
+| 15001148 | A talking end's BYE drew no copies, and its anchor then knew nothing. | Any late BYE on UDP draws them, until audio makes that needless. |
 
-**What was tried.** No fix. For the first, `AnswerArrived` could consult the call's own lapses even when the holder has not marked the 200.
+## What I got wrong
 
-A related lead: on crowded cores, `history-stalled-connection-bills-late-bye` twice had bills 1.0 to 1.3 s too long. Probably the BYE came before the re-INVITE that shows the stall. It passed twice with less load.
+| Guess | What showed it |
+|---|---|
+| A 491 may come from an end that has hung up, so it proves nothing. | Silent seed 39 was then 27 s short. The bill had been right, and the judge did not count a 491 as a sign. |
+| An ACK shows that the end was there, if no BYE follows. | An end that has dropped its call acknowledges the 200 that an heir repeats. 2 of 1,500 silent seeds were up to 15 s too long. The ACK now counts as of its request. |
+| Every provisional response that is marked late should be ignored. | Drain seed 41 had a doubt without a fault. |
+| The next copy after a telling gap comes within 4 s. | In the property test the network lost it, and the guess stood. The wait is 8.5 s. |
 
-**Test.** `go test ./internal/sim -run 'TestHarshSeeds$' -first 5000626 -seeds 1`, for as long as no change makes that seed play differently.
+## The price
+
+A late BYE is answered after 1.5 s instead of 0.5 s. A callee that answers just after a fault has a doubt as long as its ringing, where it had one as long as the fault.
+
+## What is left
+
+RESIDUE
+
+**Tests.** `internal/call/liveness/rules_test.go`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

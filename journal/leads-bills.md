@@ -36,3 +36,12 @@ The others above were not tried. These are new:
 - When an address goes to a server that cannot hear the ends and is given up, a call takes that for an outage of 2 s, whatever its length. `silent_ms` leaves it out, which was seen once with 5 s of silence.
 - On three crowded cores, `history-silent-bye-as-store-returns-billed-short` once still billed 8 of 24 calls short, and so did its sister script for 2 of 3. That run had no trace.
   Reading found three causes, which are mended: the router kept no third copy, a first copy that was read late made the others seem early, and a second outage did not prolong the wait.
+
+## From the work on sites
+
+| Lead | Result |
+|---|---|
+| With slow hooks `silent_ms` was up to 2.1 s too long. | A silence lasted until the hook exited or a datagram of SIP came, even if audio was flowing. It now ends with the first audio. That this was the cause is by reading; the run was not repeated. |
+| A call that was answered during a move of 20 s was billed 20 s short without a doubt. | `TestACallThatIsAnsweredWhileItsAddressMovesIsBilledWithinItsDoubt` plays it for either end's address, in a crash and in a drain. |
+| In a roll from fcf2955 the webhook's records differed from the listed ones in `doubt_ms`. | No bug, by reading. An old sender leaves the field out, a new listing shows 0, and the checker compares whole objects. No doubt is stored until every node knows the field. |
+| With a server cut off from its phones, two calls that had just been answered had a `silent_ms` of 1.06 s, and their ends saw no silence. | Seen once, and not traced. |

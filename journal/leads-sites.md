@@ -9,5 +9,3 @@ None of these is traced. Most were seen on a crowded machine.
 | A server that tries a dead uplink again silences its calls for about 3.7 s each time. | |
 | Sites with ARP behind routers stay silent across a cut. | |
 | After the leader's site is lost, fences commit up to 700 ms after the election. `store/etcd/hedge.go` is suspected. | |
-| With slow hooks `silent_ms` is up to 2.1 s too long. | |
-| In a roll from fcf2955, the webhook's records differed from the listed ones in `doubt_ms`. | 13 records |

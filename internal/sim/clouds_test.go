@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/base/config"
+	"stayline/internal/lab/trace"
 )
 
 // inClouds tells a story in which addresses take 2 s to move, and one in which they take 20 s. Its call has been up for a while.
@@ -109,5 +110,29 @@ func TestLinksThatLookDeadForAStallReplaceNobodyWhereMovesAreSlow(t *testing.T) 
 		stalled.noAudioTo = nil
 		s.pause(5 * time.Second)
 		s.nobodyWasReplaced()
+	})
+}
+
+// The judge holds each bill to its doubt.
+func TestACallThatIsAnsweredWhileItsAddressMovesIsBilledWithinItsDoubt(t *testing.T) {
+	type moved struct {
+		kind   FaultKind
+		callee bool
+	}
+	plan := Plan{Move: config.Addresses{MoveTime: 20 * time.Second}.Move()}
+	tellEach(t, plan, []moved{{Crash, true}, {Crash, false}, {Drain, true}, {Drain, false}}, func(s *stage, m moved) {
+		w := s.world
+		s.pause(2 * steadyAfter)
+		caller := s.dial(s.alice, carol)
+		callee := s.mustRing(caller, s.carol)
+		s.slowHooks(20 * time.Second)
+		ip := map[bool]*end{true: callee, false: caller}[m.callee].Server().Addr()
+		w.faults.strike(Fault{Kind: m.kind, For: 2 * time.Minute}, w.routes[ip].node)
+		s.pause(2 * time.Second)
+		callee.Answer()
+		s.pause(30 * time.Second)
+		s.slowHooks(0)
+		caller.HangUp(trace.HungUp)
+		callee.HangUp(trace.HungUp)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
 	"stayline/internal/server/part"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
@@ -79,6 +80,15 @@ func (d *Draws) Before(flow sip.Flow, at time.Time) call.Outage {
 		return call.Outage{}
 	}
 	return present.Outage
+}
+
+// NoteReport takes each report of an anchor. Audio that no giver has passed on shows that its address has arrived, which
+// may be long before its hook exits.
+func (d *Draws) NoteReport(r *media.Report) {
+	ip := r.Anchor.Addr()
+	if present := d.draws[ip]; present != nil && r.Flowing() && present.From.Equal(d.InheritedAt(ip)) && !d.View.Live(d.View.Addresses[ip].Giver) {
+		d.end(ip, present)
+	}
 }
 
 // Until returns when an address was last found not to have arrived, or zero.

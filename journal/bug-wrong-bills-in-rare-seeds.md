@@ -43,6 +43,9 @@ A late BYE is answered after 1.5 s instead of 0.5 s. A callee that answers just 
 
 ## What is left
 
-RESIDUE
+Two kinds of bill are within their doubt, but shorter than the simulation's judge thinks that they could be.
+
+- Loan seed 15025334: a heartbeat told of an unsaved freeze, the store then hung, and the owner was replaced. The heir dated its loss from the freeze, 3.7 s too early. The heartbeat would need both times.
+- Silent seed 13012953: a silent end went without a BYE, and the later copies of its last re-INVITE had been dropped while its owner was looked up. It is billed to the first copy, 1.5 s sooner.
 
 **Tests.** `internal/call/liveness/rules_test.go`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

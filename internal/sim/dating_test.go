@@ -390,19 +390,20 @@ func TestSilentEndThatHangsUpLateInAnOutageIsBilledToItsFirstCopy(t *testing.T) 
 	})
 }
 
-// The store takes the owner's heartbeats, but not the save of a hold, behind which the BYE waits.
+// The store takes the owner's heartbeats, but not the save of the BYE, which only that server has had.
 func TestHeirDoesNotBillPastAByeThatWaitedForASlowSave(t *testing.T) {
 	tell(t, func(s *stage) {
 		w := s.world
-		caller, callee := s.heldByCallee()
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(caller, callee, true)
+		s.pause(time.Second)
 		owner := s.owner()
 		w.store.savesStalled = w.now + 5*time.Second
-		callee.Hold(true, func(int) {})
-		s.pause(200 * time.Millisecond)
-		callee.HangUp(trace.HungUp)
+		w.faults.noteBlow(span{w.now, w.store.savesStalled}, owner.node)
+		caller.HangUp(trace.HungUp)
 		s.pause(4 * time.Second)
 		w.faults.strike(Fault{Kind: Crash}, owner.node)
-		s.expectBill(caller, callee, billingError)
+		s.expectBill(caller, caller, billingError)
 	})
 }
 

@@ -166,3 +166,15 @@ func TestASiteThatIsDrainedInACutIsTakenOverWhenItStops(t *testing.T) {
 		s.recovers()
 	})
 }
+
+// Neither site can take the other's addresses, but both reach the servers of a third.
+func TestAudioGoesRoundACutBetweenSitesWithSubnetsOfTheirOwn(t *testing.T) {
+	tellIn(t, Plan{Sites: 3, SiteRTT: 70 * time.Millisecond, Routed: true}, func(s *stage) {
+		a, b := s.call(s.alice, bob, s.bob)
+		s.pause(2 * steadyAfter)
+		s.cutSites(s.nodeOf(a).site(), s.nodeOf(b).site())
+		s.talkFor(15*time.Second, time.Second, a, b)
+		s.recovers()
+		s.hangUp(b, a)
+	})
+}

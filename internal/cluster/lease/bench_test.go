@@ -26,6 +26,8 @@ type bench struct {
 	travelling map[clock.Boot][]func()
 	// cut says whether packets from one machine to another are lost.
 	cut func(from, to int) bool
+	// jitter, if set, gives what a packet between machines takes longer still.
+	jitter func() time.Duration
 	// storeHangs keeps fences from being written.
 	storeHangs bool
 }
@@ -49,6 +51,7 @@ type machine struct {
 	verdicts  map[about]clock.Boot // When each first came.
 	silent    map[ident.NodeName]clock.Boot
 	installed uint64
+	lapses int
 	lengths   map[ident.NodeName][]time.Duration
 	unheard   time.Duration // The longest that a verdict gave.
 }
@@ -144,6 +147,8 @@ func (m *machine) send(address netip.AddrPort, deliver func(to *machine)) {
 		arrive, at := func() { to.inbox = append(to.inbox, func() { deliver(to) }) }, m.now.Add(step+m.delay)
 		if to == m {
 			at = m.now.Add(step)
+		} else if m.jitter != nil {
+			at = at.Add(m.jitter())
 		}
 		m.travelling[at] = append(m.travelling[at], arrive)
 	}
@@ -157,6 +162,9 @@ func (m *machine) held(effects HolderEffects) {
 	for _, v := range effects.Verdicts {
 		if m.verdicts[about{v.Kind, v.Incarnation}] == 0 {
 			m.verdicts[about{v.Kind, v.Incarnation}] = m.now
+		}
+		if v.Kind == Suspended {
+			m.lapses++
 		}
 		m.unheard = max(m.unheard, v.Unheard)
 		if v.Kind == Lent && v.Standby.Server == m.holder.self {

@@ -183,7 +183,7 @@ func TestStretchedLeaseReturnsToItsBase(t *testing.T) {
 func TestFreshIncarnationHasTimeForItsFirstRenewal(t *testing.T) {
 	b := newBench(t, 3, 3, Cautious)
 	b.change(func(v *cluster.View) { v.Last, v.Servers[4] = 4, cluster.Server{Incarnation: 4} })
-	if b.run(firstRenewal - step); !b.view.Live(4) {
+	if b.run(firstStart - step); !b.view.Live(4) {
 		t.Fatal("fenced early")
 	}
 	b.expectQuiet(2*overhead, 0, 3)

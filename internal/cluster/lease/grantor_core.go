@@ -13,7 +13,8 @@ import (
 
 const (
 	// firstRenewal is how long an incarnation has, once a grantor knows of it, to say that it holds a lease.
-	firstRenewal = 2 * time.Second
+	// One that has just joined has firstStart, since it opens its sockets first and a busy kernel takes seconds for that.
+	firstRenewal, firstStart = 2 * time.Second, 4 * time.Second
 	// longestExcuse is how long after its last renewal excuses can keep a server from being reported. Since they
 	// are sealed in advance, it is also all that replaying them gains.
 	longestExcuse = 4 * Cautious
@@ -83,8 +84,9 @@ func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects
 	for _, server := range view.SortedServers() {
 		g := find(known, server.Incarnation)
 		if g == nil {
-			g = &grant{excusedUntil: now.Add(firstRenewal)}
+			g = &grant{excusedUntil: now.Add(firstStart)}
 			if c.view == nil { // An earlier run cannot have known an incarnation that joined after the first view.
+				g.excusedUntil = now.Add(firstRenewal)
 				g.assumed = c.started.Add(longestOf(server))
 				if view.Standbys[server.Incarnation].Rev != 0 {
 					g.assumedLoans = c.started.Add(LongestLoan)

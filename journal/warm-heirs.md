@@ -1,5 +1,7 @@
 # How much of the store must be on the audio's path
 
+Sites and slow disks later reversed this choice: see [standbys](standbys.md).
+
 ## Problem
 
 Once the claims were [out of the way](audio-before-the-claim.md), three things still lay between the end of the lease and the audio. From timestamps in the heirs, at full size on a quiet machine:

@@ -108,7 +108,7 @@ func TestAHoldWaitsForNoStandbyBeyondItsSave(t *testing.T) {
 			s.hangUp(a, b)
 		})
 	}
-	if took[false] > took[true]+10*time.Millisecond {
+	if t.Log(took); took[false] > took[true]+10*time.Millisecond {
 		t.Errorf("a hold takes %v with standbys, and %v without", took[false], took[true])
 	}
 }

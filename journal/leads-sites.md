@@ -6,6 +6,7 @@ None of these is traced. Most were seen on a crowded machine.
 |---|---|
 | `gray-slow-disks-stall-takeover` broke P1, with up to 43 calls lost. | 5 of 18 runs |
 | A passing run of that script had a wrong bill and a missing re-INVITE. | Once |
-| A server that tries a dead uplink again silences its calls for about 3.7 s each time. | |
-| Sites with ARP behind routers stay silent across a cut. | |
-| After the leader's site is lost, fences commit up to 700 ms after the election. `store/etcd/hedge.go` is suspected. | |
+| A server that is alone beyond a cut, and reaches the store but too few grantors, rejoins and is fenced again every few seconds. It gets no work. | Once |
+| One end was silent for 640 ms in a site's loss, and the rest for 367 at most. Its anchor may have had no copy. | 1 of 12 losses |
+| Two sites with ARP behind routers [stay silent across a cut](cuts-between-sites.md#not-mended). | |
+| A returning server took over 2 s from its join to its first renewal, on a busy kernel. It now has 4 s; opening the packet rings is suspected. | 6 times in one run |

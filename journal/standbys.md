@@ -27,7 +27,7 @@ Grantors choose the standby themselves, from a record in the store. Having the s
 | The holder's renewals carry a count of its changes, and vouch for the copy | No wait for a slow standby. But a holder that dies between a renewal and its copy spoils the whole address, and with 18 servers lost at once one would. |
 | **The holder copies, and confirms a cut only once its standbys have** | Chosen. To hide that round trip, the owner has the anchor withdrawn as it begins its save. |
 
-In the simulation, with sites 70 ms apart, a hold takes HOLDWITH ms with standbys and HOLDWITHOUT without. Without the early withdrawal it takes HOLDLATE.
+In the simulation, with sites 70 ms apart, a hold takes 156 ms with standbys and 155 without. Without the early withdrawal it takes 228.
 A standby that does not answer delays a hold by 300 ms, two round trips and a write, once.
 
 ## Results

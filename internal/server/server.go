@@ -98,6 +98,9 @@ func New(cfg Config, view *cluster.View) *Server {
 			s.drain.Step()
 		}
 	})
+	if cfg.Self.Place.Site != "" {
+		loop.Every(cfg.Loop, health.WatchEvery, s.links.Watch)
+	}
 	loop.Every(cfg.Loop, health.ProbeEvery, s.reach.Probe)
 	loop.Every(cfg.Loop, health.ProbeEvery, func() {
 		s.heartbeat.AskIfStalled()

@@ -51,7 +51,7 @@ type machine struct {
 	verdicts  map[about]clock.Boot // When each first came.
 	silent    map[ident.NodeName]clock.Boot
 	installed uint64
-	lapses int
+	lapses    int
 	lengths   map[ident.NodeName][]time.Duration
 	unheard   time.Duration // The longest that a verdict gave.
 }

@@ -64,7 +64,8 @@ func (l *length) answered(now clock.Boot, took time.Duration) {
 
 // waited takes the time from sending one renewal that a majority granted until the next was granted.
 func (l *length) waited(now clock.Boot, wait time.Duration) {
-	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()), Longest(l.configured)))
+	// The round trip itself hardly varies, so it counts only twice.
+	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()-l.roundTrip/2), Longest(l.configured)))
 	// A longer wait was an outage, which no short lease would have bridged.
 	if wait < Cautious {
 		l.usual = cmp.Or(l.usual, wait)

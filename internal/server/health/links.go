@@ -26,6 +26,8 @@ const (
 )
 
 const (
+	// WatchEvery is the pace of probes on a link that has missed one.
+	WatchEvery = 20 * time.Millisecond
 	// settleTime lets the other servers publish what they see, and lets one take back what a stall made it see.
 	settleTime = 700 * time.Millisecond
 	// noticeTime is the longest that a connection between servers takes to be found blocked.
@@ -102,6 +104,17 @@ func (l *Links) Check() {
 	l.Entry.Links = health
 	l.late = vitals.Late
 	l.replace()
+}
+
+// Watch is called every WatchEvery where there are sites. It is Check and Publish, while a working server's link is silent.
+func (l *Links) Watch() {
+	for inc, quality := range l.Vitals().Links {
+		if quality.Silent && l.View.Servers[inc].Standing == cluster.Steady && l.View.Servers[l.Self].Standing == cluster.Steady {
+			l.Check()
+			l.Entry.Publish()
+			return
+		}
+	}
 }
 
 // NoteView does not wait for the next Check, since a cut between sites is silence.

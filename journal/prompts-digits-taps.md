@@ -50,3 +50,21 @@ A packet meets two more tests of a nil pointer. `bench/relay -calls 300 -cores 1
 |---|---|---|
 | RTP | 8.9, 7.5, 8.6 | 7.6, 6.8, 6.6 |
 | SRTP | 7.4, 9.3, 8.5 | 8.8, 7.4, 9.1 |
+
+## In the lab
+
+`scenarios/harborline-menus.yaml` ran twice at a quarter of its size (6 servers, 12,000 phones, 2,000 calls) on 12 cores of a busy machine. It has not run at full size.
+
+| | Seed 1 | Seed 2, after the changes below |
+|---|---|---|
+| Entries in menus; asked for again; wrong | 4,030; 133; 0 | 4,057; 85; 0 |
+| Messages; hit by a fault; most that one lacks; lost | 139; 69; 780 ms; 0 | 142; 85; 780 ms; 0 |
+| Median silence at the loss: menu, mailbox, other calls | 61, 85, 66 ms | 56, 48, 61 ms |
+| The same at the freeze | 40, 82, 41 ms | 36, 37, 41 ms |
+| Ringing calls lost | 46, before they rang on | 0 |
+| Verdict | Failed for those | Failed for one missing re-INVITE in an outbound call. The lab was also 102 ms late, which makes a run void. |
+
+The first run showed that only anchors with a peer, music or a prompt were copied to standbys, so a caller who was being recorded waited for the heir.
+
+Standbys also broke two assumptions about digits, both found by reading. An anchor may open from an order that was never saved, so it now marks a gap whatever that order says.
+And a listener might get its call back from another, and would then have repeated the presses that it keeps. It drops them when a Spec names any listener but itself and its predecessor.

@@ -355,3 +355,14 @@ func TestANodeThatAsksAgainIsNotTakenForASecondAsker(t *testing.T) {
 	b.machines[4].holder.AskReplacement(b.now)
 	b.expectQuiet(2*Cautious, 0, 4)
 }
+
+func TestAServerThatLearnsLateOfNewMembersIsWaitedFor(t *testing.T) {
+	for late, replaced := range map[time.Duration]bool{longestExcuse / 2: false, 2 * longestExcuse: true} {
+		b := newBench(t, 4, 3, Default)
+		b.change(func(v *cluster.View) { v.Members.Version++ })
+		b.machines[3].inbox = b.machines[3].inbox[:len(b.machines[3].inbox)-1]
+		if b.run(late); b.view.Live(4) == replaced {
+			t.Errorf("%v late: replaced %v", late, !replaced)
+		}
+	}
+}

@@ -124,7 +124,9 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 		if r.Sent <= g.last.Sent { // Nothing is newer than a surrender.
 			return GrantorEffects{}
 		}
-		g.hear(now, from, r)
+		if g.hear(now, from, r); r.Version != c.view.Members.Version { // One of the two has yet to see the new members.
+			g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Lease), g.until.Add(longestExcuse)))
+		}
 		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version && now >= g.lentUntil() {
 			granted = min(r.Lease, longestOf(g.server))
 			g.until = max(g.until, now.Add(granted))

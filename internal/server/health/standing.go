@@ -49,6 +49,8 @@ type Entry struct {
 	// Located has the server's Place and Segments.
 	Located cluster.Server
 	Raise   func(trouble.Kind, string)
+
+	linksAt time.Time // When Links were last published.
 }
 
 // Publish is called every ProbeEvery, and by a detector that cannot wait so long.
@@ -63,9 +65,11 @@ func (e *Entry) Publish() {
 		self.Tries = e.Tries + 1
 	}
 	publishes := !was.Standing.SetAside() || was.Standing == cluster.Parted && e.View.Level >= level.Two
-	// Hints only grow while the links are the same, since each write spoils a fence that is on its way.
-	if found, had := e.Links, was.Health; publishes && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
-		self.Health = found
+	// Each write spoils a fence that is on its way. So hints only grow while the links are the same, and nothing is added
+	// to the finding of a cut until that has had time to be decided.
+	cut := len(silentPeers(was.Health)) > 1 && e.Now().Sub(e.linksAt) < e.Allow(settleTime, 4*part.WriteTrips) && slices.Equal(silentPeers(e.Links), silentPeers(was.Health))
+	if found, had := e.Links, was.Health; publishes && !cut && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
+		self.Health, e.linksAt = found, e.Now()
 	}
 	calm := e.Now().Sub(txn.Latest(e.Outages.leaseSince, e.TroubledAt))
 	if self.Standing = decide(e.View, was, e.Findings, e.Now(), calm, e.SteadyAfter); was.Standing == cluster.Unanswered {
@@ -104,6 +108,10 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 		return cluster.Steady
 	}
 	return cluster.OnProbation
+}
+
+func silentPeers(health cluster.LinkHealth) []cluster.BadLink {
+	return slices.DeleteFunc(slices.Clone(health.Links), func(link cluster.BadLink) bool { return link.Fault != cluster.NoAudio })
 }
 
 func holdsAny(view *cluster.View, server ident.Incarnation) bool {

@@ -18,7 +18,7 @@ A bill's bounds rested on estimates: the date of a fault, one gap between two da
 | Site 501479 | The network repeated a 180 after the 200 had been lost. | One that closely follows a lapse counts as of 1 s earlier. |
 | 5032961; harsh 5060441 | A stray copy, or one read at a thaw, made a gap of 0.5 s. | Rule 2 |
 | The lab with syncs of 2 s: 2 to 4 s too long | An urgent heartbeat overtook the save of a BYE. | Rule 3 |
-| Default lease 58 | The bounds left 985 ms, and one of them was 100 ms off. | A doubt is stated from 850 ms on. |
+| Default lease 58 | The bounds left 985 ms, and one of them was 100 ms off. | An end may have left 150 ms after its last packet. |
 | Silent 5060243 | A 200 to OPTIONS was thrown out, though it came before touch was lost. | Only later ones are. |
 | Drain 5060067, 12002144 | Trouble that was over while the end still talked made its BYE late. | It no longer does. |
 | Silent 5050092, 13008016, 13032961, 13082543 | An end was out of touch, and its re-INVITE showed nothing. | Its ACK on a connection brings it back. On UDP it is probed at once, and the re-INVITE counts if no BYE comes. |
@@ -26,6 +26,9 @@ A bill's bounds rested on estimates: the date of a fault, one gap between two da
 | Silent 12002136, 12002332, 12002361 | The 481 to our BYE was not saved, and an heir billed until that BYE. | It is saved. |
 | Silent 12001653; drain 12001794 | A planned move was taken to have begun 0.5 s earlier, and half of a BYE's possible delay was taken off. | The move has its own date, and copies are drawn. |
 | Harsh 13017632 | A few probes that failed just after an outage voided an anchor's witness of all of it. | They do so only if they go on failing for 1 s. |
+| Harsh 18011100, 18021779; 17033471 | An heir of a ringing call took the callee's audio, or its 200, for a sign that it still rang. | The time of its last ringing is stored. |
+| 17003337 | A BYE came 6 s after a 481, and passed for a first copy. | None does that follows a 481 by 0.5 s. |
+| 17052836 | A caller's ACK died with a fixed address, and only its anchor had a lapse. | That too puts the start in doubt. |
 | 15001148 | A talking end's BYE drew no copies, and its anchor then knew nothing. | Any late BYE on UDP draws them, until audio makes that needless. |
 
 ## What I got wrong
@@ -35,6 +38,7 @@ A bill's bounds rested on estimates: the date of a fault, one gap between two da
 | A 491 may come from an end that has hung up, so it proves nothing. | Silent seed 39 was then 27 s short. The bill had been right, and the judge did not count a 491 as a sign. |
 | An ACK shows that the end was there, if no BYE follows. | An end that has dropped its call acknowledges the 200 that an heir repeats. 2 of 1,500 silent seeds were up to 15 s too long. The ACK now counts as of its request. |
 | Every provisional response that is marked late should be ignored. | Drain seed 41 had a doubt without a fault. |
+| Every bound may be 150 ms off, so a doubt should be stated from 850 ms on. | 2 of 100,000 seeds had a doubt without a fault. Only a last packet has that error. |
 | The next copy after a telling gap comes within 4 s. | In the property test the network lost it, and the guess stood. The wait is 8.5 s. |
 
 ## The price

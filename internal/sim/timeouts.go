@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func (j *judge) referUnconfirmed(e *end) bool {
 	if len(read) == 0 {
 		return false
 	}
-	saved := j.decided[e.DialogID()] + e.party.rtt + unsavedTime
+	saved := cmp.Or(j.decided[e.DialogID()], read[0].at) + e.party.rtt + unsavedTime
 	if j.lostCopy("NOTIFY", e) || j.lostCopy("SIP/2.0 200", e) {
 		saved += 3 * txn.T1
 	}

@@ -71,17 +71,17 @@ func (e *Evidence) allowForDelay() {
 	}
 	trouble, over := a.After, a.At.Add(-a.Calm)
 	if a.Late && over.Sub(txn.Latest(trouble.To, e.Back())) > txn.T1 {
-		trouble = Outage{e.rang, over}
+		trouble = Outage{cmp.Or(e.RangAt, over.Add(-txn.Timeout)), over}
 	}
 	for _, l := range append(slices.Clip(e.signal), lapse{Outage: trouble}) {
 		// The gaps between copies double, and the network may lose one more.
 		reaches := a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
-		// The lapse may have been longer than anybody knows, and the callee's audio says that it was.
-		reaches = reaches || a.At.Sub(e.Answer.Shown) > txn.T1 && a.At.Sub(l.To) < twoCopies
 		// A holder that had missed nothing took it in another server's lapse.
-		spared := !a.Late && !a.Stream && l.To.After(a.At)
-		if l.To.After(e.rang) && a.At.Sub(l.From) > closeEnough && reaches && !spared {
-			rang := cmp.Or(e.rang, l.From.Add(-datingError)) // An heir of an answered call knows no more.
+		spared := !a.Late && !a.Stream && l.To.Sub(a.At) > closeEnough
+		// A lapse may have been longer than anybody knows, and the callee's audio says that it was.
+		overtaken := a.At.Sub(e.Answer.Shown) > txn.T1 && a.At.Sub(l.To) < twoCopies
+		if l.To.After(e.RangAt) && a.At.Sub(l.From) > closeEnough && (reaches && !spared || overtaken) {
+			rang := cmp.Or(e.RangAt, l.From.Add(-datingError)) // An heir may know no more.
 			e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(rang))
 		}
 	}
@@ -96,11 +96,11 @@ func (e *Evidence) Rang(a Arrival) {
 	}
 	switch e.rung = true; {
 	case e.Answered() || !a.readAtOnce():
-	case a.Stream && txn.Latest(back, a.After.To).After(e.rang):
-	case back.Before(e.rang) || a.At.Sub(back) > strayTime:
-		raise(&e.rang, a.At)
+	case a.Stream && txn.Latest(back, a.After.To).After(e.RangAt):
+	case back.Before(e.RangAt) || a.At.Sub(back) > strayTime:
+		raise(&e.RangAt, a.At)
 	default:
-		raise(&e.rang, a.At.Add(-strayTime))
+		raise(&e.RangAt, a.At.Add(-strayTime))
 	}
 }
 
@@ -157,7 +157,7 @@ func (e *Evidence) startInDoubt() bool {
 // start allows for a callee's first 200, or a caller's first sign, that a fault may have lost.
 func (e *Evidence) start() Moment {
 	m := Exactly(e.Start())
-	if txn.Latest(e.Back(), e.audio.latest.since).After(e.Answer.Given) && !e.Answer.witnessed {
+	if txn.Latest(e.Back(), e.audio.latest.since, e.audio.lapses.end()).After(e.Answer.Given) && !e.Answer.witnessed {
 		m.Earliest = e.Answer.Given
 	}
 	m.Earliest = m.Earliest.Add(-e.Answer.Delay)

@@ -9,8 +9,8 @@ import (
 const (
 	// Precision is how far any bill may be from the truth. A doubt of no more than that counts as none.
 	Precision = time.Second
-	// boundError is how far a bound may be off, by the time between two packets and their way.
-	boundError = 150 * time.Millisecond
+	// lastPacketError is how long after its last packet a talking end may leave.
+	lastPacketError = 150 * time.Millisecond
 	// datingError is how far the date of a fault's beginning may be off.
 	datingError = 500 * time.Millisecond
 )
@@ -45,7 +45,7 @@ func (b Bill) Length() time.Duration { return max(0, b.End.At.Sub(b.Start.At)) }
 func (b Bill) Doubt() time.Duration {
 	least, most := max(0, b.End.Earliest.Sub(b.Start.Latest)), b.End.Latest.Sub(b.Start.Earliest)
 	less, more := b.Length()-least, most-b.Length()
-	if max(less, more)+boundError <= Precision {
+	if max(less, more) <= Precision {
 		return 0
 	}
 	return max(min(less+datingError, b.Length()), more+datingError)
@@ -75,7 +75,7 @@ func (e *Evidence) end() Moment {
 	// An end that has never paused left when an anchor that was listening had its last packet, unless it asked to hold
 	// then or later.
 	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && m.Earliest.Sub(stop) < closeEnough && stop.Sub(e.requestedAt) > closeEnough {
-		lower(&m.Latest, txn.Latest(stop, m.At))
+		lower(&m.Latest, txn.Latest(stop.Add(lastPacketError), m.At))
 	}
 	lower(&m.Earliest, m.At)
 	return m
@@ -108,7 +108,7 @@ func (e *Evidence) presumed() time.Time {
 
 // lostWithBye is lost, with what a late BYE adds to it.
 func (e *Evidence) lostWithBye() loss {
-	if a := e.bye.first(); a != nil && (e.denied(a) || !e.dates(a)) {
+	if a := e.bye.first(); a != nil && !e.datesBye(a) {
 		return e.lost().or(e.lostBefore(a))
 	}
 	return e.lost()

@@ -95,11 +95,16 @@ func (e *Evidence) denied(a *Arrival) bool {
 	return txn.Due(e.bye.disownedAt, a.At) && e.Touch() == InTouch && !e.Rerouted
 }
 
+// datesBye is dates for a BYE. One that comes well after a 481 is no first copy, whatever else is known.
+func (e *Evidence) datesBye(a *Arrival) bool {
+	return e.dates(a) && !e.denied(a) && !txn.Due(e.bye.disownedAt, a.At.Add(-txn.T1))
+}
+
 // hungUpAt returns when the end sent its BYE, or zero if it has sent none or nothing dates that.
 func (e *Evidence) hungUpAt() time.Time {
 	switch a := e.bye.first(); {
 	case a == nil:
-	case !e.denied(a) && e.dates(a):
+	case e.datesBye(a):
 		return e.sentBy(a)
 	case e.countsCopies(a):
 		return e.bye.datedByCopies()

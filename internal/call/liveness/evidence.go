@@ -59,9 +59,9 @@ type Evidence struct {
 
 	// requestedAt rises. It is when its last request came, however late that may have been.
 	requestedAt time.Time
-	// rang rises. A callee had not yet answered then.
-	rang time.Time
-	rung bool // It has given this owner a provisional response.
+	// RangAt rises. A callee had not yet answered then. It is zero at an heir that was not told.
+	RangAt time.Time `level:"2"`
+	rung   bool      // It has given this owner a provisional response.
 
 	findings finding
 	signal   lapses // Of its service address.

@@ -171,7 +171,7 @@ func TestDoubtSpansWhatNobodyWitnessed(t *testing.T) {
 	}{
 		{"a BYE without a fault", 60, 60, func(s *story) { s.bye(60, false) }},
 		{"a late BYE", 20, 31, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
-		{"the same, with an anchor that listened throughout", 26, 26, stopAt26(time.Minute)},
+		{"the same, with an anchor that listened throughout", 26, 26.15, stopAt26(time.Minute)},
 		{"the same, with one that was frozen", 26, 31, stopAt26(time.Second)},
 		{"the same, from an end that asked to hold as its audio stopped", 26, 31, func(s *story) { s.Requested(Arrival{At: at(26)}); stopAt26(time.Minute)(s) }},
 		{"no BYE, so that it may have gone before the fault", 5, 31, func(s *story) { s.answers(5); s.outage(20, 30); s.clear(31); s.Disowned(at(31)) }},

@@ -61,6 +61,12 @@ func TestCalleeMayHaveAnsweredAtAnyTimeSinceItLastRangIfAFaultCameBetween(t *tes
 			s.inherit()
 			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
 		},
+		"an heir has heard its audio, and passed the call on": func(s *story) Arrival {
+			s.outage(1.5, 10)
+			s.audio(10.1, 10.1)
+			s.inherit()
+			return Arrival{At: at(10.2), Late: true, Calm: 200 * time.Millisecond}
+		},
 		"the fault is dated too late": func(s *story) Arrival {
 			s.outage(4, 5)
 			return Arrival{At: at(5.5)}
@@ -231,12 +237,6 @@ func TestCopiesDateTheByeOfATalkingEndWhoseAnchorKnowsNothing(t *testing.T) {
 	}
 }
 
-func TestBillWhoseBoundsLeaveNoRoomForErrorHasADoubt(t *testing.T) {
-	if b := (Bill{Start: Moment{at(1.02), at(2), at(2)}, End: Exactly(at(9))}); b.Doubt() == 0 {
-		t.Error("it has none")
-	}
-}
-
 func TestAudioBeforeACalleesAnswerShowsThatAShortLapseLostThat(t *testing.T) {
 	s := &story{Watch: new(NewWatch(start))}
 	s.outage(1, 1.02)
@@ -245,5 +245,14 @@ func TestAudioBeforeACalleesAnswerShowsThatAShortLapseLostThat(t *testing.T) {
 	s.Report(media.Report{At: at(5), Heard: true, Began: 3900 * time.Millisecond, Listened: 4 * time.Second})
 	if earliest := s.Bill().Start.Earliest; !earliest.Equal(start) {
 		t.Errorf("it answered at %v or later", earliest.Sub(start))
+	}
+}
+
+func TestByeThatFollowsA481IsNoFirstCopy(t *testing.T) {
+	s := heldThroughOutage(21)
+	s.clear(24)
+	s.Disowned(at(24))
+	if s.hungUp(Arrival{At: at(30)}); s.Bill().End.At.After(at(20)) {
+		t.Errorf("it is billed until %v", s.Bill().End.At.Sub(start))
 	}
 }

@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"cmp"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -15,6 +14,7 @@ type Stored struct {
 	Echoed    time.Time `cbor:"14,keyasint,omitzero"`
 	Crossed   time.Time `cbor:"31,keyasint,omitzero"`
 	Reinvited time.Time `cbor:"101,keyasint,omitzero" level:"2"`
+	RangAt    time.Time `cbor:"102,keyasint,omitzero" level:"2"`
 	Answer    Answer    `cbor:"10,keyasint,omitzero"`
 
 	Touch    Touch     `cbor:"2,keyasint,omitempty"`
@@ -75,6 +75,9 @@ func (w *Watch) store() *Stored {
 		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.found(pauses),
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
+	if !w.Answered() {
+		s.RangAt = w.RangAt
+	}
 	if w.Reinvited.Sub(s.Seen) > closeEnough {
 		s.Reinvited = w.Reinvited
 	}
@@ -92,11 +95,8 @@ func (w *Watch) store() *Stored {
 // Watch returns what a new owner begins with.
 func (s *Stored) Watch() Watch {
 	w := Watch{
-		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, Reinvited: s.Reinvited, echoed: s.Echoed, crossed: s.Crossed},
+		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, RangAt: s.RangAt, Reinvited: s.Reinvited, echoed: s.Echoed, crossed: s.Crossed},
 		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
-	}
-	if !w.Answered() { // It had not answered the INVITE to which it last responded.
-		w.rang = cmp.Or(s.Crossed, s.Seen)
 	}
 	s.restoreSignal(&w.Evidence)
 	s.restoreAudio(&w.Evidence)

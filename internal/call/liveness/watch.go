@@ -24,7 +24,7 @@ type Watch struct {
 }
 
 // NewWatch follows an end that is known to be there at the given time.
-func NewWatch(now time.Time) Watch { return Watch{Evidence: Evidence{Seen: now, rang: now}} }
+func NewWatch(now time.Time) Watch { return Watch{Evidence: Evidence{Seen: now, RangAt: now}} }
 
 // prove is the one way in which Seen rises.
 func (w *Watch) prove(at time.Time) {

@@ -75,21 +75,25 @@ func TestAckThatDiedWithItsConnectionIsSentOnTheNext(t *testing.T) {
 }
 
 func TestCalleeWhoseAnswerWasNeverHeardIsCleared(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.view.Level = level.One // At which an heir cancels it.
-		desk := w.overTLS(w.phone("101"))
-		send := desk.Send
-		desk.Send = func(flow sip.Flow, data []byte) {
-			if !strings.Contains(string(data), "m=audio") {
-				send(flow, data)
+	for _, at := range []level.Level{level.One, level.Two} {
+		scripted(t, func(w *world) {
+			w.view.Level = at
+			desk := w.overTLS(w.phone("101"))
+			send := desk.Send
+			desk.Send = func(flow sip.Flow, data []byte) {
+				if !strings.Contains(string(data), "m=audio") {
+					send(flow, data)
+				}
 			}
-		}
-		w.phone("100").Dial("101")
-		b := w.rings(desk)
-		b.Answer()
-		w.takeOver()
-		w.clears(b)
-	})
+			a := w.phone("100").Dial("101")
+			b := w.rings(desk)
+			b.Answer()
+			if w.takeOver(); at == level.Two { // Its heir lets it ring on.
+				a.HangUp()
+			}
+			w.clears(b)
+		})
+	}
 }
 
 func TestCalleeIsNotLeftWithACallerWhoseConnectionFailed(t *testing.T) {
@@ -294,4 +298,23 @@ func TestPhoneThatAnswersOverASilentFlowIsClearedOverItsSecond(t *testing.T) {
 			expect(w, "the bill", w.recordOf(a).BillableMS, 0)
 		})
 	}
+}
+
+// Copies are not expected on a connection, so a phone may well ignore the heir's.
+func TestCalleeThatIgnoresAnHeirsInviteStopsRingingWhenTheCallerHangsUp(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a := w.phone("100").Dial("101")
+		b := w.rings(desk)
+		w.wait(time.Second)
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.HasPrefix(string(data), "SIP/2.0 1") {
+				send(flow, data)
+			}
+		}
+		w.takeOver()
+		a.HangUp()
+		w.clears(a, b)
+	})
 }

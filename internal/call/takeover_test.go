@@ -250,6 +250,19 @@ func TestPhoneBehindNATGetsItsAckFromTheAddressThatIsDraining(t *testing.T) {
 }
 
 func TestInviteThatOvertakesItsCancelIsCleared(t *testing.T) {
+	for _, after := range []time.Duration{0, 500 * time.Millisecond, 2 * time.Second} { // The heir has repeated the INVITE, and the caller gives up.
+		scripted(t, func(w *world) {
+			callee := w.phone("101")
+			w.delayed = func(data []byte) bool { return strings.HasPrefix(string(data), "INVITE") }
+			a := w.phone("100").Dial("101")
+			w.wait(100 * time.Millisecond)
+			w.crash(gap)
+			w.wait(gap + after)
+			a.HangUp()
+			w.wait(2 * time.Second)
+			w.clears(a, callee.Calls[0])
+		})
+	}
 	scripted(t, func(w *world) {
 		w.view.Level = level.One // At which an heir cancels it.
 		callee := w.phone("101")

@@ -58,6 +58,9 @@ func (s Side) SettleRequests(replacedByCallback bool) {
 	switch in := s.In; {
 	case s.State != Clearing || s.Life.HoldsBye():
 	case s.Out != nil:
+		if s.Out.Phase == Sent && !s.Out.Unheard.To.IsZero() { // It may ring since before a takeover, and ignore the heir's copies.
+			s.Out.cancelAnew()
+		}
 		s.Out.cancel(s)
 	case in.first() && in.Accepted() && (!in.AckInDoubt || !in.grace.IsZero()): // BYE waits for the ACK (RFC 3261 §15).
 	case replacedByCallback: // An end that has called back keeps its old dialog until it has the new.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -55,25 +54,4 @@ func TestKeepAliveNotifyIsAnswered(t *testing.T) {
 	})
 }
 
-func TestEveryStepInAnOffice(t *testing.T) {
-	for _, story := range OfficeStories() {
-		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}, {Kind: Drain, For: time.Second}} {
-			t.Run(story+"/"+string(fault.Kind), func(t *testing.T) {
-				t.Parallel()
-				plan := Plan{Servers: 3, Lease: lease.Cautious, Office: true, Calls: []string{story}}
-				calm := Run(plan, nil)
-				if calm.Broken != nil || calm.Told != 1 {
-					t.Fatalf("without a fault, in %d steps: %v", calm.Steps, play(plan).Broken)
-				}
-				for fault.Step = 1; fault.Step <= calm.Steps; fault.Step++ {
-					t.Run(fmt.Sprint(fault.Step), func(t *testing.T) {
-						plan.Faults = []Fault{fault}
-						if err := play(plan).Broken; err != nil {
-							t.Error(err)
-						}
-					})
-				}
-			})
-		}
-	}
-}
+func TestEveryStepInAnOffice(t *testing.T) { strikeEveryStep(t, Plan{Office: true}, OfficeStories()) }

@@ -88,14 +88,17 @@ func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 }
 
 // TestEveryStep strikes whichever server is about to act, owner or holder, before each step of each story.
-func TestEveryStep(t *testing.T) {
-	for _, story := range Stories() {
+func TestEveryStep(t *testing.T) { strikeEveryStep(t, Plan{}, Stories()) }
+
+func strikeEveryStep(t *testing.T, setting Plan, stories []string) {
+	for _, story := range stories {
 		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}, {Kind: LateWords, For: time.Second}, {Kind: Drain, For: time.Second}} {
 			t.Run(story+"/"+string(fault.Kind), func(t *testing.T) {
 				t.Parallel()
-				plan := Plan{Servers: 3, Lease: lease.Cautious, Calls: []string{story}}
+				plan := setting
+				plan.Servers, plan.Lease, plan.Calls = 3, lease.Cautious, []string{story}
 				calm := Run(plan, nil)
-				if calm.Broken != nil || calm.Steps == 0 {
+				if calm.Broken != nil || calm.Steps == 0 || calm.Told != 1 {
 					t.Fatalf("without a fault, in %d steps: %v", calm.Steps, play(plan).Broken)
 				}
 				for fault.Step = 1; fault.Step <= calm.Steps; fault.Step++ {

@@ -63,7 +63,7 @@ func (n *node) paceCollector(ctx context.Context) error {
 		if c.adjust(h, calm) {
 			debug.SetGCPercent(c.percent)
 		}
-		if calm && h.garbage > c.room(h) {
+		if c.isDue(h, calm) {
 			runtime.GC()
 		}
 	}
@@ -76,6 +76,8 @@ func (c *collector) isCalm(view *cluster.View, now time.Time) bool {
 	}
 	return !now.Before(c.calmAt)
 }
+
+func (c *collector) isDue(h heap, calm bool) bool { return calm && h.garbage > c.room(h) }
 
 // changesIn returns a number that changes with each fence and each move of an address.
 func changesIn(view *cluster.View) (changes int) {

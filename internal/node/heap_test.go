@@ -37,14 +37,15 @@ func TestNoCollectionStartsSoonAfterAFenceOrAMove(t *testing.T) {
 	ip, now := netip.MustParseAddr("192.0.2.1"), time.Now()
 	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{1: {}}, Addresses: map[netip.Addr]cluster.Address{ip: {Epoch: 1}}}
 	var c collector
+	collects := func(at time.Time) bool { return c.isDue(heap{garbage: serverHeadroom + 1}, c.isCalm(view, at)) }
 	for _, change := range []func(){
 		func() { view.Servers[1] = cluster.Server{Fenced: true} },
 		func() { view.Addresses[ip] = cluster.Address{Epoch: 2} },
 	} {
-		if now = now.Add(2 * putOff); !c.isCalm(view, now) {
+		if now = now.Add(2 * putOff); !collects(now) {
 			t.Error("it is put off without a change")
 		}
-		if change(); c.isCalm(view, now) || c.isCalm(view, now.Add(putOff-1)) {
+		if change(); collects(now) || collects(now.Add(putOff-1)) {
 			t.Error("it is not put off")
 		}
 	}

@@ -100,6 +100,28 @@ func TestNothingOfATalkingEndCanBeReplayedAtAnHeir(t *testing.T) {
 	}
 }
 
+// The witnesses cannot answer the heir's first query, and are asked again before its wait is over.
+func TestAReplayWaitsForAWitnessThatAnswersLate(t *testing.T) {
+	t.Parallel()
+	c := newSecretCall(t)
+	mute := func(closed bool) {
+		c.all[nearWitness].gate.closed.Store(closed)
+		c.all[farWitness].gate.closed.Store(closed)
+	}
+	mute(true)
+	c.lose([]int{0}, noWitness)
+	for _, sealed := range c.recorded {
+		c.secret.send(sealed, c.secret.spec.Anchor)
+	}
+	for range answerTime / 2 / tick {
+		c.clock.pass(tick)
+	}
+	mute(false)
+	heir := c.all[noWitness]
+	heir.queries <- heir.anchors.Get(c.secret.spec.Anchor)
+	c.speak()
+}
+
 func TestAnEndIsHeardThoughNoWitnessIsLeft(t *testing.T) {
 	t.Parallel()
 	c := newSecretCall(t)

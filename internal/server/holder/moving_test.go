@@ -10,11 +10,13 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/sip"
+	"stayline/internal/sip/marks"
 	"stayline/internal/store"
 )
 
@@ -27,6 +29,7 @@ type mover struct {
 	left    func()
 	sent    []sip.Transport
 	givenTo ident.Incarnation
+	giving  []store.Op
 }
 
 const leaver, firstHeir, secondHeir ident.Incarnation = 1, 2, 3
@@ -60,7 +63,7 @@ func (m *mover) Leave(_ netip.Addr, done func()) { m.left = done }
 func (m *mover) Submit(txn store.Txn, _ func(store.Result)) {
 	if len(txn.Then) > 0 && txn.Then[0].Key == m.View.Addresses[m.ip].Key() {
 		address, _ := codec.Decode[cluster.Address](txn.Then[0].Value)
-		m.givenTo = address.Holder
+		m.givenTo, m.giving = address.Holder, txn.Then
 	}
 }
 
@@ -78,6 +81,17 @@ func TestAnAddressFollowsItsConnections(t *testing.T) {
 	m.left()
 	if m.loop.Advance(time.Millisecond); m.givenTo != firstHeir {
 		t.Errorf("it went to %d", m.givenTo)
+	}
+}
+
+func TestTheWriteThatGivesAnAddressAwayStopsItsRosters(t *testing.T) {
+	m := newMover()
+	m.View.Level = level.Two
+	m.left()
+	m.loop.Advance(time.Millisecond)
+	departure := marks.Depart(m.View, m.View.Addresses[m.ip])[0]
+	if !slices.ContainsFunc(m.giving, func(op store.Op) bool { return op.Key == departure.Key }) {
+		t.Errorf("it wrote %v", m.giving)
 	}
 }
 

@@ -51,6 +51,7 @@ The claims land about 70 ms later at Harborline's size, in each of the three pai
 
 - **The model found a hole** in striking a standby off. A majority had seen the new record, but one of them had lent under the old one just before, and its loan outlasted the holder's grant. A grantor now names the new record only when no loan runs.
 - **All servers kept each other from their leases.** After an outage of 144 ms each had lapsed, each was the next one's standby, and each loan in use went on for good. The simulation found it once its store could hang. A standby now needs a lease of its own.
+- **A restarted member got healthy servers fenced**, where the majority needed it. It refused them for the loan that it assumed, heard a new server with a lease, and reported them. That was one of 600 seeds of a lost site.
 - **A quick restart cost a second gap.** Its fence named no heirs, so the loans had to run out first. It now names the standbys.
 - The reopening gives anchors the next epoch one by one, which used to be hidden by the silence. An anchor now takes the epoch before until the call is claimed, since that is still the call's own.
 - We meant to keep the record of standbys in the server's entry. Every change of it would have spoilt a fence or a handover that was conditional on that entry.

@@ -119,7 +119,7 @@ func (j *judge) acted(in *incarnation) {
 	if j.quiet[in.self.Incarnation] {
 		w.fail("%v acts after it was called quiet", in)
 	}
-	if in.node.cut() && w.now > in.node.cutAt+in.longest {
+	if in.node.cutFor(in.longest) {
 		w.fail("%v acts more than a lease after it was cut off", in)
 	}
 }

@@ -40,9 +40,9 @@ type node struct {
 	alarm   alarm
 	current *incarnation // The last that it started.
 
-	deaf, mute int // The number of partitions in force, each way.
-	cutAt      time.Duration
-	lagUntil   time.Duration // Until when the network holds what it has sent to other servers.
+	deaf, mute     int           // The number of partitions in force, each way.
+	deafAt, muteAt time.Duration // Since when there has been one.
+	lagUntil       time.Duration // Until when the network holds what it has sent to other servers.
 }
 
 // found makes the nodes, with one more grantor than there are members, and starts them.
@@ -86,6 +86,12 @@ func (n *node) member() cluster.Member { return cluster.Member{Name: n.name, End
 
 func (n *node) cut() bool   { return n.deaf+n.mute > 0 }
 func (n *node) sound() bool { return n.main.running() && !n.cut() }
+
+// cutFor reports whether one direction has been cut for that long. A deafness that runs into a muteness is two cuts,
+// since a renewal from the first can be answered in the second.
+func (n *node) cutFor(d time.Duration) bool {
+	return n.deaf > 0 && n.world.now > n.deafAt+d || n.mute > 0 && n.world.now > n.muteAt+d
+}
 
 func (n *node) reaches(other *node) bool { return n == other || n.mute+other.deaf == 0 }
 

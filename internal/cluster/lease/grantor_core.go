@@ -260,12 +260,13 @@ func (g *grant) lapsesAt(from clock.Boot) clock.Boot {
 		at = min(at, g.lackingSince.Add(g.last.Lease/2))
 	}
 	grace := max(g.last.Lease, Cautious)
+	from = max(from, g.assumedLoans) // Until then it was this grantor that kept the server from a lease.
 	return max(at, g.excusedUntil, from.Add(grace), g.heldAt.Add(g.last.Patience))
 }
 
 // suspectAt is when half the lease has passed in silence.
 func (g *grant) suspectAt(from clock.Boot) clock.Boot {
-	return max(g.until, g.excusedUntil, from.Add(g.last.Lease)).Add(-g.last.Lease / 2)
+	return max(g.until, g.excusedUntil, max(from, g.assumedLoans).Add(g.last.Lease)).Add(-g.last.Lease / 2)
 }
 
 func (f Findings) equal(other Findings) bool {

@@ -159,3 +159,14 @@ func TestServersThatStandInForEachOtherResumeAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// The other servers have no standbys, so they get their leases at once, and the grantors hear them.
+func TestAGrantorThatAssumesALoanReportsNobodyForThat(t *testing.T) {
+	b := newLendingBench(t, 0)
+	b.storeHangs = false
+	b.cut = func(_, to int) bool { return to == 2 }
+	m := b.machines[1]
+	m.grantor = NewGrantorCore(m.name(), 2, b.now)
+	m.granted(m.grantor.SetView(b.now, b.view))
+	b.expectServing(2)
+}

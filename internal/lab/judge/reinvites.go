@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
+	"stayline/internal/records"
 )
 
 // judgeReinvites checks every end of every call that was taken from a fenced owner. A handover is not checked.
@@ -27,12 +28,20 @@ func (j *judge) judgeReinvites() {
 			}
 			report.CallsTakenOver++
 			for _, e := range c.ends {
-				if e.talking(heir.from) && len(e.paths) > 0 {
+				if e.talking(heir.from) && len(e.paths) > 0 && !c.answeredBy(heir) {
 					j.judgeEnd(c, e, heir, before, report)
 				}
 			}
 		}
 	}
+}
+
+// answeredBy reports whether the call was still ringing when the heir took it. A callee's 200 may have been waiting then,
+// but it is the heir that sets up that dialog, and so has nothing to tell it.
+func (c *call) answeredBy(heir tenure) bool {
+	return !c.up(heir.from) && slices.ContainsFunc(c.records, func(r records.Record) bool {
+		return r.AnsweredAt != nil && slices.ContainsFunc(r.Owners, func(o records.Owner) bool { return o.Epoch == heir.epoch && !r.AnsweredAt.Before(o.Since) })
+	})
 }
 
 func (j *judge) judgeEnd(c *call, e *end, heir tenure, before trace.Time, report *FaultReport) {

@@ -12,21 +12,30 @@ R is the round trip to the farthest voter that answers, as the least of five. A 
 
 | Wait | Was | Follows |
 |---|---|---|
-| A turn to campaign | 6 ms + 4S, at most 55 ms | 6 ms + R, and 4S more in the root |
+| A turn to campaign | 6 ms + 4S, at most 55 ms | 6 ms in the first round, since [rivals give way](store-first-write.md), and then 6 ms + R |
 | A member's next campaign; a vacancy; the ledger's handover | 6 ms + 4S | An election, E = 6 ms + 3R + 4S |
 | Raft's timeout, T | 1 s | Whole seconds, at least E + 0.5 s, up to 15 s |
 | No campaign after a vote; a try at resigning; the check that a force has settled | 1 s | T |
 | Leaving an election to Raft | 6 s | 6T |
-| A silent leader | 140 ms | That and the round trip to it |
+| A silent leader | 140 ms | That and the round trip to it, on both its greetings and Raft's messages |
+| The same, while any server's lease lapses | | 1.6 heartbeats, which is 80 ms unless Raft's clock is stretched |
+| The log's writer, after a vote | | Until the winner's entries come, or for as long as the vote's sync took |
+| Its lingering | | A twelfth of its last sync, if that took over 100 ms, up to 200 ms |
+| A read by which `status` and `/v1/health` judge the majority | 1.5 s | That and four syncs of the slowest member, if a majority run |
 | Joining, changing members, upkeep, comparing copies | 3 s | 3 s + 4C |
 | The others' proof at a start | 0.2 to 3 s | That and 2C |
 | A new disk's first leader | 10 s | That and 3E |
 | The ledger following the root's leader | 2 s | That and 8C |
 | A hung disk, in a removal | 1 s | That and two of its own syncs |
 | A copy of a root write | Four measured writes, up to 2 s | The same, or at once when a new leader is known. At 2 s it no longer cancels the earlier copy. |
-| A silent connection to the ledger | 45 ms and its handshake | Unchanged, since beats wait for no disk |
+| A copy of an urgent write | The same, from 15 ms | 15 ms and two round trips without an answer to a poll; at once if the leader is suspected |
+| A copy of a root read | 50 ms, or 15 ms if urgent | That, or four measured reads |
+| A member that is late with a poll | | 50 ms and one and a half round trips to it |
+| A silent connection to the ledger | 45 ms and its handshake | 45 ms and half its handshake, which is one and a half round trips; a whole handshake more through a follower |
+| TCP's retransmission between nodes | A round trip and 200 ms | A round trip and 20 ms |
 
-These stay fixed, since they wait for no disk and allow round trips of 300 ms: a peer counts as alive for 600 ms, a dial and a link's unacknowledged data get 1 s, a poll 1.5 s, a greeting 2 s, and a question to an archive 1 s.
+These stay fixed, since they wait for no disk and allow round trips of 300 ms: a peer counts as alive for 600 ms, a dial and a link's unacknowledged data get 1 s, a poll 1.5 s, a greeting 2 s, a request for a pre-vote 500 ms, a stuck connection 1 s, and a question to an archive 1 s.
+These only pace work, and delay nothing if they are too short: a heartbeat (50 ms), a beat to a client (15 ms), a greeting (20 to 200 ms), a poll (50 or 500 ms), a redial (20 to 250 ms), and the next overlapping batch or round of reads (2 to 4 ms).
 etcd's own limit of 7 s on a request stays too, so syncs of much over 2 s will fail the root's writes.
 
 ## Slowing etcd's clock

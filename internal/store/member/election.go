@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
 
@@ -61,8 +62,11 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		patience, checked = max(leaderSilence, patience-time.Since(checked)/patienceRecovery), time.Now()
 		silence := patience + m.peers.trip(leader.Member)
 		heard, alive := m.peers.heardWithin(leader, silence)
-		// Greetings and Raft have their own connections, and one lost packet stalls only one of them.
+		// Greetings and each log have their own connections, and one lost packet stalls only one of them.
 		quiet := min(time.Since(heard.at), time.Since(r.ledAt()), time.Since(since))
+		if time.Since(lapsedAt) < silence {
+			quiet = min(quiet, time.Since(m.ledBy(leader.Member)))
+		}
 		lapsed := known && time.Since(lapsedAt) < silence && quiet.Seconds() > (1+spareBeat)*heartbeat.Seconds()*float64(m.pace().stretch())
 		if known && alive && heard.Leader == leader.ID && heard.Stall <= 2*patience && reported == "" && !lapsed {
 			continue
@@ -94,6 +98,18 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		}
 		since, checked, lapsedAt = time.Now(), time.Now(), time.Time{}
 	}
+}
+
+// ledBy returns when either log last heard a member as its leader.
+func (s *site) ledBy(member cluster.Member) (last time.Time) {
+	for _, log := range s.logs {
+		if r := log.running(); r != nil {
+			if leader, _ := leaderOf(r); leader.Member == member && r.ledAt().After(last) {
+				last = r.ledAt()
+			}
+		}
+	}
+	return last
 }
 
 // leaveToRaft waits for Raft's own timeouts if a majority has failed to elect in turns. Its elections then take longer

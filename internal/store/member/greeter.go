@@ -16,7 +16,6 @@ const greeting probe.Method[[]*report, []*report] = "/member/greeting"
 // greeter keeps one greeting going with each member that has a seat in a running log, so that a dead one delays no other.
 type greeter struct {
 	*site
-	logs    []*supervisor
 	started chan struct{}
 }
 

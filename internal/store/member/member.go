@@ -54,7 +54,6 @@ type Config struct {
 type Member struct {
 	site         *site
 	root, ledger *supervisor
-	logs         []*supervisor
 	greeter      *greeter
 	archive      Archive
 	cancel       context.CancelFunc
@@ -96,7 +95,6 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 			m.ledger.supervise(ctx)
 		})
 	}
-	root.logs, m.greeter.logs = m.logs, m.logs
 	greeting.Serve(mux, m.greeter.answer)
 	s.tasks.Go(func() { m.greeter.run(ctx) })
 	describe.Serve(mux, m.describe)
@@ -129,7 +127,7 @@ func (m *Member) supervisor(mux *http.ServeMux, name string, exchange probe.Meth
 		joins: rate.NewLimiter(rate.Every(joinEvery), quickJoins), peers: newPeers(), lost: make(chan ident.NodeName, maxLost),
 	}
 	exchange.Serve(mux, s.answer)
-	m.logs = append(m.logs, s)
+	m.site.logs = append(m.site.logs, s)
 	return s
 }
 
@@ -177,7 +175,7 @@ func (m *Member) noteVoting() {
 // It never blocks, and a false alarm deposes nobody unless a majority of members raise it together.
 func (m *Member) LeaderLost(name ident.NodeName) {
 	m.site.client.Avoid(name)
-	for _, log := range m.logs {
+	for _, log := range m.site.logs {
 		select {
 		case log.lost <- name:
 		default:
@@ -188,7 +186,7 @@ func (m *Member) LeaderLost(name ident.NodeName) {
 // Resign hands each log's leadership to the live member with the quickest disk. It does nothing on a follower or a
 // lone member.
 func (m *Member) Resign(ctx context.Context) (err error) {
-	for _, log := range m.logs {
+	for _, log := range m.site.logs {
 		err = errors.Join(err, log.resign(ctx))
 	}
 	return err
@@ -199,7 +197,7 @@ func (m *Member) SetLeaderRank(rank int) { m.site.rank.Store(int32(rank)) }
 
 // describe returns the root's report and then the ledger's.
 func (m *Member) describe(context.Context, struct{}) (reports []report, _ error) {
-	for _, log := range m.logs {
+	for _, log := range m.site.logs {
 		own, _ := log.report() // One that is reading its disk does not run, and the report says that.
 		reports = append(reports, own)
 	}

@@ -30,7 +30,6 @@ import (
 // rootLog is the root, as a raftLog.
 type rootLog struct {
 	*supervisor
-	logs    []*supervisor // Both.
 	archive Archive
 	intact  func(store.Entry) bool
 	history time.Duration

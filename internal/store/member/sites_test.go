@@ -47,7 +47,9 @@ func TestHalfFailuresBetweenSitesCauseNoRunOfElections(t *testing.T) {
 	}
 	for name, fault := range map[string]func(){
 		"one way": func() { drop(2500*time.Millisecond, out) },
-		"lossy":   func() { drop(1500*time.Millisecond, out+" numgen random mod 100 < 20", back+" numgen random mod 100 < 20") },
+		"lossy": func() {
+			drop(1500*time.Millisecond, out+" numgen random mod 100 < 20", back+" numgen random mod 100 < 20")
+		},
 		"flapping": func() {
 			for range 4 {
 				drop(300*time.Millisecond, out, back)

@@ -89,7 +89,7 @@ func (*watched) leaderID() raftID               { return 2 }
 func (w *watched) ledAt() time.Time             { return *w.beat.Load() }
 func (w *watched) forgetLeader(context.Context) { w.forgot.CompareAndSwap(nil, new(time.Now())) }
 
-func TestALeaderIsGivenUpWhenBothItsConnectionsAreSilentAndSoonerWithAServer(t *testing.T) {
+func TestALeaderIsGivenUpWhenAllItsConnectionsAreSilentAndSoonerWithAServer(t *testing.T) {
 	for lapses, want := range map[bool]time.Duration{false: leaderSilence, true: 80 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			client, err := etcd.Dial(t.Context(), etcd.Config{Endpoint: machine(1).Endpoint, Secret: keys.NewSecret(), Members: []cluster.Member{{}}, Log: slog.New(slog.DiscardHandler)})
@@ -98,10 +98,18 @@ func TestALeaderIsGivenUpWhenBothItsConnectionsAreSilentAndSoonerWithAServer(t *
 			log := &watched{slowElector: slowElector{all: stopped(1, 1, 2, 3).Seats}}
 			m := &supervisor{site: &site{client: client}, peers: newPeers(), lost: make(chan ident.NodeName, 1), log: slog.New(slog.DiscardHandler)}
 			log.beat.Store(new(time.Now()))
+			ledger := &watched{slowElector: slowElector{all: log.all}}
+			ledger.beat.Store(new(time.Now()))
+			m.logs = []*supervisor{{}}
+			m.logs[0].server.Store(new(server(ledger)))
 			go m.watchLeader(t.Context(), log)
-			for range 20 {
+			time.Sleep(5 * time.Millisecond) // Out of step with its looks.
+			for beat := range 20 {
 				time.Sleep(heartbeat)
-				if log.beat.Store(new(time.Now())); lapses {
+				if ledger.beat.Store(new(time.Now())); beat != 10 { // One packet is lost.
+					log.beat.Store(new(time.Now()))
+				}
+				if lapses {
 					m.lost <- "a server"
 				}
 			}

@@ -64,7 +64,6 @@ Every survivor's lease then lapsed about once a second. The buffer now has room 
 
 ## Leads
 
-- With 9 servers the report came at 249 ms and the new leader at about 330, but the last fence at 1,013. The store client's hedging (15 and 50 ms, doubling) knows no round trip.
 - A drain's gap was 20 ms and two detours of a round trip each. [Permits](far-moves.md) have ended those.
 - In `two-sites` the site's loss cost carriers at most 1,187 ms, but a few phones 2,102. Not traced.
 - The whole, starved run had 4 missing and 10 needless re-INVITEs. Those that it listed were for calls of a server that was fenced while it drained. Not traced.

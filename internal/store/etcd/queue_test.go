@@ -75,7 +75,7 @@ func TestBatchesEqualSubmissionOrder(t *testing.T) {
 	})
 }
 
-func TestAFullQueueRefusesOnlyOrdinaryWork(t *testing.T) {
+func TestUrgentWorkPassesAFullQueue(t *testing.T) {
 	q := newQueue()
 	for range maxWaiting {
 		if err := q.push(submission{}); err != nil {

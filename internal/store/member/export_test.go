@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3/raftpb"
@@ -165,4 +166,29 @@ func Leads(ctx context.Context, client *etcd.Client, of cluster.Member) (leads [
 		leads[i] = r.commits()
 	}
 	return leads
+}
+
+// SaveAmidProgress syncs the root's database, while a watcher keeps asking how far the root has come.
+func (m *Member) SaveAmidProgress(times int) {
+	r := m.root.running().(*raftServer)
+	stream := r.Watchable().NewWatchStream()
+	defer stream.Close()
+	id, _ := stream.Watch(context.Background(), 0, []byte("unused"), nil, 0) // The range is valid.
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		for range times {
+			r.save()
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	for {
+		select {
+		case <-saved:
+			return
+		case <-stream.Chan():
+		default:
+			stream.RequestProgress(id)
+		}
+	}
 }

@@ -54,7 +54,7 @@ func (r *raftServer) keepSaving(ctx context.Context) {
 		applied = r.AppliedIndex()
 		saved := make(chan struct{})
 		r.GoAttach(func() { // So it ends before etcd closes the database.
-			r.KV().Commit()
+			r.save()
 			close(saved)
 		})
 		select {

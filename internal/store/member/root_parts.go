@@ -3,12 +3,14 @@ package member
 import (
 	"errors"
 	"reflect"
+	"sync"
 	"time"
 	"unsafe"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
@@ -24,16 +26,29 @@ const (
 	maxInflightAppends = 512
 )
 
-// part returns a private field of the loop in which a server drives Raft. etcd has no other way to be given a clock or a
-// Raft. It panics if a release of etcd has moved the field. See journal/store-timeouts.md for the other ways.
-func part[T any](server *etcdserver.EtcdServer, name string) *T {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName(name)
+// part returns a private field of a server. etcd has no other way to be given a clock or a Raft. It panics if a release of
+// etcd has moved the field. See journal/store-timeouts.md for the other ways.
+func part[T any](server *etcdserver.EtcdServer, path ...string) *T {
+	field := reflect.ValueOf(server).Elem()
+	for _, name := range path {
+		field = field.FieldByName(name)
+	}
 	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Interface().(*T) //nolint:gosec // The type is checked.
+}
+
+// save syncs the database, under the lock that keeps a snapshot from replacing it. KV().Commit would wait for the store's
+// lock, which a write holds while it waits for the watchers'. A report of progress takes those two in the other order, and
+// all three would wait for ever.
+func (r *raftServer) save() {
+	replacing := part[sync.RWMutex](r.EtcdServer, "bemu")
+	replacing.RLock()
+	defer replacing.RUnlock()
+	(*part[backend.Backend](r.EtcdServer, "be")).ForceCommit()
 }
 
 // takeClock returns the channel on which a server that has not started yet gets Raft's ticks from now on.
 func takeClock(server *etcdserver.EtcdServer) chan<- time.Time {
-	ticker, ticks := *part[*time.Ticker](server, "ticker"), make(chan time.Time, 1)
+	ticker, ticks := *part[*time.Ticker](server, "r", "ticker"), make(chan time.Time, 1)
 	ticker.Stop()
 	ticker.C = ticks
 	return ticks
@@ -41,9 +56,9 @@ func takeClock(server *etcdserver.EtcdServer) chan<- time.Time {
 
 // replaceRaft gives a server that has not started yet an asyncRaft.
 func (r *raftServer) replaceRaft(votes *election.VoteFile) error {
-	node, log := part[raft.Node](r.EtcdServer, "Node"), part[storage.Storage](r.EtcdServer, "storage")
+	node, log := part[raft.Node](r.EtcdServer, "r", "Node"), part[storage.Storage](r.EtcdServer, "r", "storage")
 	n := &asyncRaft{
-		self: uint64(r.id()), log: *log, memory: *part[*raft.MemoryStorage](r.EtcdServer, "raftStorage"), transport: *part[rafthttp.Transporter](r.EtcdServer, "transport"),
+		self: uint64(r.id()), log: *log, memory: *part[*raft.MemoryStorage](r.EtcdServer, "r", "raftStorage"), transport: *part[rafthttp.Transporter](r.EtcdServer, "r", "transport"),
 		fail: func(err error) { r.Logger().Fatal("failed to save Raft hard state and entries", zap.Error(err)) },
 	}
 	save := func(state *raftpb.HardState, entries []*raftpb.Entry) error {

@@ -4,7 +4,6 @@ None of these is traced. Most were seen on a crowded machine.
 
 | Lead | Seen |
 |---|---|
-| `gray-slow-disks-stall-takeover` broke P1, with up to 43 calls lost. | 5 of 18 runs |
 | A passing run of that script had a wrong bill and a missing re-INVITE. | Once |
 | A server that is alone beyond a cut, and reaches the store but too few grantors, rejoins and is fenced again every few seconds. It gets no work. | Once |
 | One end was silent for 640 ms in a site's loss, and the rest for 367 at most. Its anchor may have had no copy. | 1 of 12 losses |

@@ -30,7 +30,7 @@ The archive's tests timed out under it because SQLite is C translated to Go, so 
 Without the checks of SQLite's pointers, and with four cores to themselves, they all pass. On busier cores two more tests failed for slowness: a batch of 8 MB outlasted the ledger's election time again and again, and a frozen member was left more heartbeats to answer than the test allows.
 
 No lease or election outlasts such a slowdown. So `scripts/races` judges these packages only by the detector's reports, and their assertions are judged in the ordinary run. It collects reports from every process, also from one that a test kills, which an exit status would miss.
-It gives a package 6 minutes, and says which did not finish. With 4 minutes on a crowded machine, the members' and the archive's tests did not. Run to their end by hand, they showed no race either.
+It gives a package 6 minutes, and says which did not finish. With 4 minutes on a crowded machine, the members' and the archive's tests did not. Run to their end by hand, they showed no race either. The members' often did not finish in CI for another reason, [a deadlock](bug-root-locks-up.md).
 
 Compiling SQLite and zstd without the detector did not work. It gave hundreds of reports inside the standard library's caches, probably because generic code that they share was then linked without it.
 

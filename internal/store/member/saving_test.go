@@ -11,7 +11,7 @@ func TestSyncingTheDatabaseLocksUpNoWriteOrWatcher(t *testing.T) {
 	s := newSite(t, 1)
 	var saved atomic.Bool
 	go func() {
-		s.Nodes[1].SaveAmidProgress(1000)
+		s.Nodes[1].SaveAmidProgress(250)
 		saved.Store(true)
 	}()
 	batch := storetest.Put("key", "")

@@ -36,6 +36,7 @@ func (s faults) adopted(e Adopted) {
 		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.env.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
 		s.Note(leg.Learnt)
 	}
+	s.Begun = e.Planned || !s.mayBeRefused(o)
 	ringsOn := s.answered() || e.Planned || s.mayRingOn(o)
 	if e.Planned {
 		for _, l := range s.Legs {

@@ -44,3 +44,11 @@ func TestACallThatHasRungForLongRingsOn(t *testing.T) {
 		})
 	}
 }
+
+func TestSeedsThatOnceDroppedARingingCall(t *testing.T) {
+	replaySeeds(t, Draw, map[string][]uint64{
+		"one member of a group had never had its INVITE":     {18000745},
+		"a second heir did not learn that the call had rung": {18001374, 18001951},
+	})
+	replaySeeds(t, DrawHarsh, map[string][]uint64{"one member of a group had never had its INVITE": {18001295, 18001615}})
+}

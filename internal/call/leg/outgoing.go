@@ -3,6 +3,7 @@ package leg
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,7 +73,7 @@ type Outgoing struct {
 	Forks []fork `cbor:"30,keyasint,omitempty"`
 	// Early is what has been negotiated in its early dialogs, beyond their present sessions.
 	Early early `cbor:"40,keyasint,omitzero"`
-	// AskOnly says that its copies must not make the end ring, unless it does already. If it does not, the call is over.
+	// AskOnly says that its copies must not make the end ring, unless it does already. If no end does, the call is over.
 	AskOnly bool `cbor:"42,keyasint,omitempty" level:"2"`
 	// Unheard is set by an heir. A 200 of that time may have died with the owner, after waiting behind a slow save.
 	Unheard liveness.Outage `cbor:"-"`
@@ -274,8 +275,9 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 	case res.IsSuccess():
 		o.accepted(s, res)
 	default:
+		mayRing := func(other *Leg) bool { return other != s.Leg && other.Calling() && other.Out != nil }
 		switch unknown := res.StatusCode == sipgo.StatusBadExtension; {
-		case s.State != Clearing && o.AskOnly && unknown:
+		case s.State != Clearing && o.AskOnly && unknown && !slices.ContainsFunc(s.Call.Legs(), mayRing):
 			s.Call.End(routing.ServerLost, s.Now)
 		case s.State != Clearing:
 			s.Call.Refused(s.Leg, res)

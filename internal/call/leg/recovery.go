@@ -154,7 +154,7 @@ func (s Recovery) Repair(reinvite bool) {
 	s.RestartTimers()
 	s.Ack.doubt(s.Side)
 	s.Route().resend()
-	if reinvite && s.Calling() && s.Call.Status().Answered {
+	if reinvite && s.Calling() {
 		s.Reinvite.Wanted = true // It may have answered already.
 	}
 	if due := &s.Reinvite; reinvite && s.State == Up {

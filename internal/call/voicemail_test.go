@@ -73,6 +73,19 @@ func (w *world) logIn(e *end) *calltest.Call {
 func init() { maps.Copy(kinds, mailboxes) }
 
 var mailboxes = map[string]func(*world){
+	"a new PIN": func(w *world) {
+		w.withMenus(withMailboxes)
+		desk := w.phone("101")
+		a := w.logIn(desk)
+		for _, second := range [][2]string{{"86420#", "pin_unchanged"}, {"8642#", "saved you_have"}} {
+			w.choose(a, "mailbox_menu", "4", "new_pin")
+			w.choose(a, "new_pin", "8642#", "repeat_pin")
+			w.choose(a, "repeat_pin", second[0], second[1])
+		}
+		b := desk.Dial("*97")
+		w.choose(b, "enter_pin", "4711#", "wrong_pin")
+		w.choose(b, "enter_pin", "8642#", "mailbox_menu")
+	},
 	"a message that is confirmed": func(w *world) {
 		w.withMenus(withMailboxes)
 		desk := w.phone("101")

@@ -22,6 +22,7 @@ type Session struct {
 	Login     *login     `cbor:"2,keyasint,omitempty"`
 	Listening *listening `cbor:"3,keyasint,omitempty"`
 	Greeting  *rewording `cbor:"4,keyasint,omitempty"`
+	Rekeying  *rekeying  `cbor:"7,keyasint,omitempty"`
 	// News is said before the main menu, and Tries counts the times that this has had no valid key.
 	News  media.Sounds `cbor:"5,keyasint,omitempty"`
 	Tries int          `cbor:"6,keyasint,omitempty"`
@@ -45,6 +46,8 @@ func (s *Session) Next(w script.World, last script.Outcome) []script.Verb {
 		return s.Login.next(w, s, last)
 	case s.Listening != nil:
 		return s.Listening.next(w, s, last)
+	case s.Rekeying != nil:
+		return s.Rekeying.next(w, s, last)
 	case last.Of == script.Asks:
 		news := s.News + count(s.box(w).Read(last.Page))
 		s.News = ""
@@ -60,6 +63,8 @@ func (s *Session) Next(w script.World, last script.Outcome) []script.Verb {
 	case "3":
 		s.Tries, s.Greeting = 0, &rewording{}
 		return []script.Verb{read(s.box(w).Query())}
+	case "4":
+		return beginRekeying(w, s)
 	}
 	if s.Tries++; s.Tries == maxTries {
 		return leave("")
@@ -69,7 +74,7 @@ func (s *Session) Next(w script.World, last script.Outcome) []script.Verb {
 
 // Complete implements script.Program.
 func (s *Session) Complete(_ script.World, keys string) bool {
-	return s.Login == nil || strings.HasSuffix(keys, "#")
+	return s.Login == nil && s.Rekeying == nil || strings.HasSuffix(keys, "#")
 }
 
 func (s *Session) box(w script.World) mailbox.Box {

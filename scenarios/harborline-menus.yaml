@@ -44,7 +44,7 @@ ring_s: [2, 15]
 call_length: {distribution: lognormal, median_s: 110, sigma: 1.1, max_s: 7200}
 patience_s: [6, 15]
 call_mix: {inbound: 0.17, menu: 0.08, voicemail: 0.05, outbound: 0.33, internal: 0.27, ring_group: 0.07, forwarded: 0.03}
-actions_per_call_minute: {hold: 0.2, blind_transfer: 0.03, attended_transfer: 0.02, dtmf: 0.3, refresh: 0.1}
+actions_per_call_minute: {hold: 0.2, blind_transfer: 0.03, attended_transfer: 0.02, dtmf: 0.3, refresh: 0.1, park: 0.02}
 quirks: {strict_source: 0.5, follows_any_source: 0.15, slow_reinvite: 0.03, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25, outbound_proxy_only: 0.3,
   ignores_options: 0.1, rtcp: 0.3, session_timer: 0.1, reliable_provisional: 0.1, nat_rebinds: 0.02, challenges: 0.2, slow_reconnect: 0.8}
 

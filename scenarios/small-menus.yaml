@@ -1,5 +1,5 @@
 name: small-menus
-catches: The busiest server is lost while its callers type in menus, leave messages or ring.
+catches: The busiest server is lost while its callers type in menus, leave messages, ring or are parked.
 
 size: small
 cores: 2
@@ -44,7 +44,7 @@ ring_s: [1, 3]
 call_length: {distribution: lognormal, median_s: 20, sigma: 1.1, max_s: 7200}
 patience_s: [6, 15]
 call_mix: {inbound: 0.2, outbound: 0.1, internal: 0.1, menu: 0.35, voicemail: 0.25}
-actions_per_call_minute: {refresh: 0.1}
+actions_per_call_minute: {refresh: 0.1, park: 2}
 quirks: {strict_source: 0.5, follows_any_source: 0.15, slow_reinvite: 0.03, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25, outbound_proxy_only: 0.3}
 
 faults:

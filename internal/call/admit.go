@@ -3,6 +3,7 @@ package call
 import (
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/codes"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
@@ -33,6 +34,9 @@ func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (rou
 	if caller.Trunk == "" {
 		party.Tenant, party.Extension = caller.Tenant, caller.Extension
 		meant := routing.Read(dir, caller.Tenant, dialled)
+		if meant.Code.Kind != routing.NoCode {
+			meant.Target = meant.Code.Target(dir, caller.Tenant)
+		}
 		if meant.Withheld {
 			party.Withheld, party.KeepsName = true, false
 		}
@@ -97,6 +101,10 @@ func (s *step) invited(e Invited) {
 		ambiguous := meant.PicksUp && target.Emergency && s.Emergency && s.mayRunScripts()
 		if ambiguous && !s.Excused && !l.Deaf() {
 			s.startScript(l, choiceFor(meant), target, &dialler{Hops: hops - 1, Location: locationIn(req)})
+			return
+		}
+		if target.Kind == routing.Setting && s.mayRunScripts() {
+			s.startScript(l, program{Change: &codes.Change{Code: meant.Code}}, target, &dialler{})
 			return
 		}
 		if pickup != nil && !s.Excused && !ambiguous {

@@ -122,6 +122,9 @@ func (p *presentation) purpose(l *leg.Leg) (fields txn.Fields) {
 			l.Remote = `"` + p.target.Number + `" ` + l.Remote
 		}
 	}
+	if p.target.Intercom { // Each make of phone reads one of these. The last is RFC 5373's.
+		fields = fields.With("Call-Info", "<sip:"+p.domain+">;answer-after=0").With("Alert-Info", "<sip:"+p.domain+">;info=alert-autoanswer").With("Answer-Mode", "Auto")
+	}
 	if p.target.Feature {
 		fields = fields.With(auth.TenantHeader, p.target.Tenant).With(auth.MailboxHeader, p.mailbox())
 	}

@@ -15,13 +15,15 @@ import (
 // asCaller returns a waiting leg's party as it is to be shown.
 func (s *step) asCaller(waiting *leg.Leg) routing.Party {
 	party, t := waiting.Party, s.Transfer
-	if t == nil {
-		return party
+	withheld := false
+	if t != nil {
+		party.Alias, party.Transferor, withheld = s.aliasOf(party, t.Party), t.Party.Extension, t.Withheld
+	} else if p := s.Script; p.has(waiting) {
+		party.Alias, party.Transferor, withheld = p.Alias, p.Transferor, p.Withheld
 	}
-	if t.Withheld {
+	if withheld {
 		party.Withheld, party.KeepsName = true, false
 	}
-	party.Alias, party.Transferor = s.aliasOf(party, t.Party), t.Party.Extension
 	return party
 }
 

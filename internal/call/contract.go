@@ -9,7 +9,7 @@
 //	path      the way to an end
 //	hunt      who is rung next
 //	transfer  a REFER's progress
-//	script    what the cluster does with a call that it answers itself; menu and voicemail are its programs
+//	script    what the cluster does with a call that it answers itself; menu, voicemail, parking and codes are its programs
 //	routing   where a number leads
 package call
 

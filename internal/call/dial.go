@@ -86,12 +86,14 @@ func (d *dialler) answerBy(s *step, branch int) bool {
 	case transfers{s}.inDoubt(s.Now):
 		return false
 	}
-	switch pairing.MatchPlayer(waiting, s.Now, s.Now.Add(JoinTime)) {
-	case pairing.Matching:
-		return false
-	case pairing.Unmatchable:
-		b.Fail(routing.Incompatible, false)
-		return true
+	if b.Target.NeedsPrompts() {
+		switch pairing.MatchPlayer(waiting, s.Now, s.Now.Add(JoinTime)) {
+		case pairing.Matching:
+			return false
+		case pairing.Unmatchable:
+			b.Fail(routing.Incompatible, false)
+			return true
+		}
 	}
 	target := b.Target
 	for _, earlier := range d.Path(branch) {
@@ -99,15 +101,8 @@ func (d *dialler) answerBy(s *step, branch int) bool {
 			target.Number, target.Label = earlier.Target.Number, earlier.Target.Label
 		}
 	}
-	for _, l := range s.Legs {
-		if l.Calling() {
-			s.leave(l)
-		}
-	}
-	s.Hunt = nil
-	if s.startScript(waiting, programFor(s.Directory, target, waiting.Party), target, d); s.Transfer != nil {
-		transfers{s}.made(nil)
-	}
+	s.endHunt(false)
+	s.startScript(waiting, s.programFor(target, waiting.Party), target, d)
 	s.settleScript()
 	return true
 }
@@ -278,6 +273,7 @@ func (c *call) hearsEarlyMedia() bool {
 
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
+	s.Begun = true
 	d.rang = d.rang || p.Status == sipgo.StatusRinging
 	// The 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
 	switch s.NoteIf(p.Reliable, leg.Agreed); {
@@ -338,16 +334,8 @@ func (d *dialler) won(s *step, winner *leg.Leg) {
 func (d *dialler) close(s *step, winner *leg.Leg) {
 	s.learnCallee(s.leg(d.For), winner, d.wayOut(s, winner))
 	s.learnCaller(winner, s.leg(d.For))
-	for _, l := range s.Legs {
-		if l.Calling() {
-			if l.Out != nil {
-				l.Out.Elsewhere = true
-			}
-			s.leave(l)
-		}
-	}
-	s.Hunt, winner.Place.Branch = nil, 0
-	s.Note(leg.LegsChanged)
+	s.endHunt(true)
+	winner.Place.Branch = 0
 	if s.Transfer == nil {
 		s.connect(s.leg(d.For), winner)
 		s.endScript()
@@ -355,6 +343,20 @@ func (d *dialler) close(s *step, winner *leg.Leg) {
 	}
 	s.Transfer.Answered(winner.ID, s.Now)
 	transfers{s}.connectTarget()
+}
+
+// endHunt cancels the legs that still ring. Their phones show no missed call if somebody else has taken it.
+func (s *step) endHunt(taken bool) {
+	for _, l := range s.Legs {
+		if l.Calling() {
+			if l.Out != nil {
+				l.Out.Elsewhere = taken
+			}
+			s.leave(l)
+		}
+	}
+	s.Hunt = nil
+	s.Note(leg.LegsChanged)
 }
 
 // caller returns the waiting party, as it is to be shown.

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/script"
 	"stayline/internal/call/transfer"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
@@ -41,6 +42,8 @@ type pickup struct {
 	// Other is the ringing call, once it is known.
 	Other ident.CallID `cbor:"3,keyasint,omitempty"`
 	Until time.Time    `cbor:"4,keyasint"`
+	// Parked says that Wanted is a slot, and Other the call that is parked there.
+	Parked bool `cbor:"36,keyasint,omitempty" level:"2"`
 
 	askAt time.Time
 	// That emergency call's number, once a ringing call has displaced it, and its location.
@@ -70,10 +73,12 @@ func pickupIn(req *sipgo.Request, caller routing.Party, meant routing.Meaning, n
 	return p
 }
 
-// pickUp starts the search for a caller who has said that it means no emergency call.
-func (s *step) pickUp(extension string) {
-	s.Pickup = &pickup{Wanted: Phone{Tenant: s.Record.Tenant, Extension: extension}, Until: s.Now.Add(JoinTime)}
-	s.Emergency, s.Record.To, s.Record.Direction = false, routing.PickupCode+extension, "internal"
+// pickUp starts a script's search. One that names no call is for a caller who has said that it means no emergency call.
+func (s *step) pickUp(v *script.Verb) {
+	s.Pickup = &pickup{Wanted: Phone{Tenant: s.Record.Tenant, Extension: string(v.To)}, Other: v.Call, Parked: v.Call != "", Until: s.Now.Add(JoinTime)}
+	if v.Call == "" {
+		s.Emergency, s.Record.To, s.Record.Direction = false, routing.PickupCode+string(v.To), "internal"
+	}
 }
 
 // giveUp ends a search that has found nothing.
@@ -134,13 +139,20 @@ func (p *pickup) found(s *step, other ident.CallID) {
 
 // missed is for a call that was found but cannot be had, as when a colleague is taking it. Another may fit the same code.
 func (p *pickup) missed(s *step) {
-	if p.Other, p.askAt = "", s.Now.Add(searchAgain); p.Replaces.Ours != "" {
+	switch p.Other, p.askAt = "", s.Now.Add(searchAgain); {
+	case p.Parked:
+		p.giveUp(s, routing.NotFound)
+	case p.Replaces.Ours != "":
 		s.end(noSuchCall, s.Now)
 	}
 }
 
 // mayTake reports whether a call still rings where the picker wants, for somebody else.
 func (p *pickup) mayTake(ringing *call, picker *leg.Leg) bool {
+	if p.Parked {
+		slot, parked := ringing.Script.slot()
+		return parked && slot == p.Wanted && ringing.Transfer == nil && ringing.leg(ringing.Script.For).State == leg.Up && ringing.LastLeg < maxLegs
+	}
 	if ringing.Hunt == nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.LastLeg >= maxLegs {
 		return false
 	}
@@ -165,7 +177,7 @@ func (p *pickup) join(own, ringing *step) {
 		p.missed(own)
 		return
 	}
-	waiting := ringing.leg(ringing.Hunt.For)
+	waiting := ringing.waiting()
 	if !pairing.MayShareCodec(waiting, picker) {
 		if p.help != "" {
 			own.Emergency, own.Record.To, own.Record.Direction = true, p.help, "outbound"
@@ -181,10 +193,32 @@ func (p *pickup) join(own, ringing *step) {
 		ringing.Transfer.To = picker.Party.Extension
 	}
 	ringing.show(picker, ringing.shownTo(picker.Party, ringing.asCaller(waiting)))
-	if ringing.Hunt.close(ringing, picker); picker.In.Unanswered() {
+	if p.Parked {
+		ringing.unpark(waiting, picker)
+	} else {
+		ringing.Hunt.close(ringing, picker)
+	}
+	if picker.In.Unanswered() {
 		picker.In.Describe(ringing.On(picker)) // They share a codec.
 		picker.In.Accept(ringing.On(picker), false)
 	}
+}
+
+// waiting returns the leg for which the call rings, or that it has parked.
+func (c *call) waiting() *leg.Leg {
+	if c.Hunt != nil {
+		return c.leg(c.Hunt.For)
+	}
+	return c.leg(c.Script.For)
+}
+
+func (s *step) unpark(parked, picker *leg.Leg) {
+	if s.learnCaller(picker, parked); parked.Party.Tenant == picker.Party.Tenant {
+		s.show(parked, s.shownTo(parked.Party, picker.Party))
+	}
+	s.endHunt(true) // It may be ringing back.
+	s.connect(parked, picker)
+	s.endScript()
 }
 
 // groupsOf returns the ring groups of its own tenant through which a leg is being called, nearest first.
@@ -214,6 +248,9 @@ func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 			d.Caller, d.CallerName = strings.Trim(l.Local[start:], "<>"), strings.Trim(l.Local[:start], `" `)
 		}
 		dialogs = append(dialogs, d)
+	}
+	if slot, parked := c.Script.slot(); parked {
+		dialogs = append(dialogs, lamps.Dialog{Phone: lamps.Phone(slot), Tag: c.leg(c.Script.For).LocalTag + "-parked"})
 	}
 	return dialogs
 }

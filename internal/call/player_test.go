@@ -16,6 +16,7 @@ import (
 	"stayline/internal/call/calltest"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
+	"stayline/internal/provision/directory"
 	"stayline/internal/sounds"
 )
 
@@ -165,6 +166,21 @@ func newBooks() books {
 func (b *books) commit(id ident.CallID, txn *notes.Txn) {
 	if txn != nil && b.last[id].Number != txn.Number {
 		b.last[id] = call.Committed{Number: txn.Number, Result: b.transact(txn)}
+		b.hold(id, txn)
+	}
+}
+
+// hold is for a transaction without conditions.
+func (b *books) hold(id ident.CallID, txn *notes.Txn) {
+	maps.DeleteFunc(b.notes, func(key string, value []byte) bool {
+		name, holder := notes.Note{Key: key, Value: value}.Holder()
+		return holder == id && slices.Contains(txn.Release, name)
+	})
+	for _, name := range txn.Hold {
+		if b.notes[notes.HoldKey(name)] == nil {
+			b.notes[notes.HoldKey(name)], b.last[id] = []byte(id), call.Committed{Number: txn.Number, Result: notes.Result{Done: true, Held: name}}
+			return
+		}
 	}
 }
 
@@ -189,7 +205,7 @@ func (b *books) transact(txn *notes.Txn) notes.Result {
 
 func (b *books) read(q notes.Query) (page notes.Page) {
 	for _, key := range slices.Sorted(maps.Keys(b.notes)) {
-		if strings.HasPrefix(key, q.Prefix) && key >= q.From && bytes.HasPrefix(b.notes[key], q.Begins) && len(page.Notes) < q.Limit {
+		if strings.HasPrefix(key, q.Prefix) && key >= q.From && (!q.Exact || key == q.Prefix) && bytes.HasPrefix(b.notes[key], q.Begins) && len(page.Notes) < q.Limit {
 			page.Notes = append(page.Notes, notes.Note{Key: key, Value: b.notes[key]})
 		}
 	}
@@ -201,6 +217,11 @@ func (w *world) answer(ask call.Ask) call.Replied {
 	switch {
 	case w.books.hung:
 		replied.Err = errors.New("no answer")
+	case ask.Set != nil:
+		next, _, err := w.dir.(*directory.Snapshot).With(directory.Change{Settings: []directory.Setting{*ask.Set}})
+		if replied.Refused = err != nil; err == nil {
+			w.dir = next
+		}
 	case ask.Notes != nil:
 		replied.Page = w.books.read(*ask.Notes)
 	default:

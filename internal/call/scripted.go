@@ -2,52 +2,19 @@ package call
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
-	"stayline/internal/call/menu"
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
-	"stayline/internal/call/voicemail"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/txn"
 )
-
-// program has one of its fields. A new feature is a script.Program with a field here, and a kind of routing.Target that leads to it.
-type program struct {
-	Choice  *helpOrPickup      `cbor:"1,keyasint,omitempty"`
-	Menu    *menu.Menu         `cbor:"2,keyasint,omitempty"`
-	Deposit *voicemail.Deposit `cbor:"3,keyasint,omitempty"`
-	Session *voicemail.Session `cbor:"4,keyasint,omitempty"`
-}
-
-func programFor(dir directory.Directory, target routing.Target, caller routing.Party) program {
-	switch target.Kind {
-	case routing.Menu:
-		return program{Menu: &menu.Menu{Extension: target.Name}}
-	case routing.Mailbox:
-		return program{Deposit: &voicemail.Deposit{Extension: target.Name}}
-	}
-	if _, has := dir.Mailbox(target.Tenant, caller.Extension); has && target.Name == directory.OwnMailboxCode && caller.Tenant == target.Tenant {
-		return program{Session: voicemail.NewSession(caller.Extension)}
-	}
-	return program{Session: voicemail.NewSession("")}
-}
-
-func (p *program) running() script.Program {
-	switch {
-	case p.Choice != nil:
-		return p.Choice
-	case p.Menu != nil:
-		return p.Menu
-	case p.Deposit != nil:
-		return p.Deposit
-	}
-	return p.Session
-}
 
 // scripted is the cluster as the far end of one leg. It does to the call what its script asks for. The methods that every
 // step calls do nothing for a call without one.
@@ -62,11 +29,14 @@ type scripted struct {
 	Hops       int      `cbor:"5,keyasint"`
 	Diversions []string `cbor:"6,keyasint,omitempty"`
 	Location   location `cbor:"7,keyasint,omitzero"`
-	// Shown is the caller as that hunt would have shown it to a phone of the tenant.
-	Shown routing.Identity `cbor:"8,keyasint,omitzero"`
+	// Alias, Transferor and Withheld are what a transfer that led here made of the leg's party.
+	Alias      string `cbor:"10,keyasint,omitempty"`
+	Transferor string `cbor:"11,keyasint,omitempty"`
+	Withheld   bool   `cbor:"12,keyasint,omitempty"`
+	// Music is the script's tenant's.
+	Music string `cbor:"13,keyasint,omitempty"`
 
 	admittedAt time.Time // Set for the step after the first save.
-	// Shown is the caller as that hunt would have shown it to a phone of the tenant.
 }
 
 // mayRunScripts is false while an heir or a holder may be of a build that has none.
@@ -75,21 +45,31 @@ func (s *step) mayRunScripts() bool { return s.View.Level >= level.Two }
 // startScript has a program take a leg over. It follows any that the leg had, and gets the keys typed ahead for it.
 func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *dialler) {
 	next := &scripted{Script: script.New(s.ScriptSerial), Program: p, Since: s.Now, For: l.ID, Target: target, Hops: from.Hops, Diversions: from.Diversions, Location: from.Location}
-	if next.Shown = routing.Present(s.Directory, s.asCaller(l), routing.Devices(target.Tenant, "")); s.Script != nil {
-		if s.Script.Target.Tenant == target.Tenant {
-			next.Shown = s.Script.Shown
-		}
-		next.Script = s.Script.Script
+	caller := s.asCaller(l)
+	tenant, _ := s.Directory.Tenant(target.Tenant)
+	next.Alias, next.Transferor, next.Withheld, next.Music = caller.Alias, caller.Transferor, caller.Withheld && !caller.KeepsName, tenant.Music
+	if last := s.Script; last != nil {
+		s.endScript()
+		next.Script = last.Script
 		next.Restart()
 	}
-	s.endScript()
-	s.Script, s.Pair, l.Session.RefusesChange = next, pairing.Pair{l.ID}, false
+	s.Script, l.Session.RefusesChange = next, false
 }
 
 func (s *step) endScript() {
 	if p := s.Script; p != nil {
 		s.Record.Answer(p.Target.Tenant, s.Now.Sub(p.Since))
-		s.ScriptSerial, s.Script = p.Serial, nil
+		s.ScriptSerial, s.Script, s.released = p.Serial, nil, append(s.released, p.Held()...)
+		s.Note(leg.Scripted)
+	}
+}
+
+// release has the step's save give up the holds of a script that has ended. No heir repeats that, so it needs no Serial.
+func (s *step) release() {
+	const unrepeated = 1 << 31
+	if len(s.released) > 0 {
+		txn := *cmp.Or(s.out.Txn, &notes.Txn{Number: unrepeated | s.ScriptSerial})
+		txn.Release, s.out.Txn = slices.Concat(txn.Release, s.released), &txn
 	}
 }
 
@@ -104,14 +84,16 @@ func (p *scripted) deadline() time.Time {
 
 // far returns the script as its leg sees it.
 func (p *scripted) far(l *leg.Leg) leg.Far {
-	if !p.has(l) || !p.Answering && l.State != leg.Up {
+	if !p.has(l) || !p.Answering {
 		return leg.Far{}
 	}
-	return l.Player(p.Doing() == script.Waits)
+	far := l.Player()
+	far.Session.Holding, far.Music = p.Doing() == script.Waits, &p.Music
+	return far
 }
 
 func (p *scripted) direct(l *leg.Leg, spec *media.Spec) {
-	if p.has(l) {
+	if p.has(l) && (p.Answering || l.State != leg.Up) { // A transferee is still its transferor's.
 		spec.Codecs = l.PlayerCodecs()
 		p.Direct(spec)
 	}
@@ -120,9 +102,9 @@ func (p *scripted) direct(l *leg.Leg, spec *media.Spec) {
 func (p *scripted) world(s *step, l *leg.Leg) script.World {
 	return script.World{
 		Now: s.Now, Directory: s.Directory, Call: s.Record.ID, Tenant: p.Target.Tenant, Caller: l.Party,
-		Shown: p.Shown,
+		Shown: s.shownTo(routing.Party{Tenant: p.Target.Tenant}, s.asCaller(l)),
 		Line: script.Line{
-			Admitted:  s.Admitted && l.Audio.Anchor.IsValid() && !s.awaitsCount(l),
+			Admitted:  l.Audio.Anchor.IsValid() && !s.awaitsCount(l) && !(transfers{s}).inDoubt(s.Now),
 			Listening: l.State == leg.Up && !l.Unconfirmed() && l.Session.Remote.Known(),
 			Deaf:      l.Deaf(), Holding: l.Session.Holding,
 		},
@@ -139,13 +121,19 @@ func (s *step) settleScript() {
 		return
 	}
 	l := s.leg(p.For)
+	if p.admittedAt = (time.Time{}); !s.Admitted { // The first save may come too late for the caller, so it promises nothing.
+		if l.Audio.Anchor.IsValid() {
+			p.admittedAt = s.Now
+			s.Note(leg.Admission)
+		}
+		return
+	}
 	effects := p.Advance(p.world(s, l), p.Program.running())
-	if p.admittedAt = (time.Time{}); s.Admitted {
-		s.NoteIf(effects.Save, leg.Scripted)
-		s.NoteIf(s.awaitsCount(l) && !s.limits.counting, leg.Admission)
-	} else if l.Audio.Anchor.IsValid() { // The first save may come too late for the caller, so it promises nothing.
-		p.admittedAt = s.Now
-		s.Note(leg.Admission)
+	s.NoteIf(effects.Save, leg.Scripted)
+	s.NoteIf(s.awaitsCount(l) && !s.limits.counting, leg.Admission)
+	if p.Answering && s.Transfer != nil {
+		transfers{s}.made(nil)
+		s.Pair = pairing.Pair{l.ID}
 	}
 	if effects.Report && s.View.Reachable(l.Audio.Anchor.Addr()) {
 		s.Reports = append(s.Reports, l.Audio.Anchor)
@@ -159,7 +147,9 @@ func (s *step) settleScript() {
 		s.startHunt(l, p.onward(s.Directory, v.To), p.Hops, p.Diversions)
 		s.Hunt.Location = p.Location
 	case v.Kind == script.PicksUp:
-		s.pickUp(string(v.To))
+		s.pickUp(v)
+	case s.Transfer != nil:
+		transfers{s}.failed(v.Cause)
 	default:
 		s.end(v.Cause, s.Now)
 	}
@@ -196,6 +186,10 @@ func (p *scripted) take(s *step, event Event) {
 		p.Committed(e.Number, e.Result)
 	case Replied:
 		p.Replied(e.Serial, e.Reply, e.Err, s.Now)
+	case Resumed:
+		p.Unheard(cmp.Or(e.Until, s.Now).Sub(e.Since))
+	case Adopted:
+		p.Unheard(s.Now.Sub(txn.Latest(e.LastAlive, e.RelayedUntil)))
 	}
 	if isFault(event) {
 		p.Interrupted(s.Now)

@@ -24,6 +24,8 @@ type step struct {
 	env *Env
 	// out has the effects that no leg can have.
 	out Effects
+	// released are the holds of the scripts that have ended in this step.
+	released []string
 }
 
 func (c *call) newStep(env *Env) *step {
@@ -190,6 +192,7 @@ func (s *step) settleBills() {
 }
 
 func (s *step) effects() Effects {
+	s.release()
 	out, saving := s.out, s.Saving()
 	if saving == leg.SaveFirst {
 		s.Admitted = true

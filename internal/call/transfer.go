@@ -173,6 +173,7 @@ func (s transfers) failed(failure routing.Failure) {
 	if target := s.target(); target != nil {
 		s.leave(target)
 	}
+	s.endScript()
 	s.leg(s.Transfer.For).Session.EndTrial()
 	s.Transfer.Target, s.Transfer.Withheld, s.Transfer.Patience = 0, false, time.Time{}
 	switch t := s.Transfer; {
@@ -294,9 +295,10 @@ func (s transfers) join(o transfers) {
 		s.Hunt = o.Hunt
 		s.Hunt.For, s.Hunt.Signed, s.Hunt.Location = t.For, nil, location{}
 		s.Hunt.LookAgain()
-	case o.Script != nil: // The transferee hears it from the start, and is not let into a mailbox that the transferor has opened.
+	case o.Script != nil:
+		target, _ := o.Script.forTransferee()
 		t.Joined(o.Record.ID, known.To)
-		s.startHunt(s.leg(t.For), o.Script.Target, transferHops, nil)
+		s.startHunt(s.leg(t.For), target, transferHops, nil)
 	default:
 		if target.Party.Tenant == t.Party.Tenant { // Of another tenant's party, the transferor has only the number.
 			known.To = target.Party.String()
@@ -322,7 +324,8 @@ func (s transfers) mayGiveAway(replaced *leg.Leg, transferor routing.Party) bool
 		return s.Hunt.For == replaced.ID
 	}
 	if s.Script != nil {
-		return s.Script.has(replaced) && s.Script.Program.Choice == nil
+		_, allowed := s.Script.forTransferee()
+		return allowed && s.Script.has(replaced)
 	}
 	target := s.peer(replaced)
 	return target != nil && target.State == leg.Up && target.Session.Remote.Known()

@@ -1,11 +1,16 @@
 package node
 
 import (
+	"context"
+	"time"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
 	"stayline/internal/operation/alarm"
+	"stayline/internal/provision"
+	"stayline/internal/provision/directory"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 )
@@ -24,6 +29,9 @@ func (in *incarnation) wireLamps(session *ledger.Session, guard lamps.Guard) {
 	}, in.view)
 }
 
+// settingTime bounds a phone's change, so that a server that wakes from a freeze does not undo a later one.
+const settingTime = 5 * time.Second
+
 // office implements server.Office.
 type office struct{ *incarnation }
 
@@ -31,6 +39,15 @@ func (o office) Show(shown lamps.Call) { o.lampLoop.Post(func() { o.lamps.Show(s
 
 func (o office) FindRinging(wanted lamps.Search, done func(ident.CallID)) {
 	o.lampLoop.Post(func() { o.lamps.FindRinging(wanted, done) })
+}
+
+func (o office) Set(setting directory.Setting, done func(error)) {
+	ctx, cancel := context.WithTimeout(o.ctx, settingTime)
+	go func() {
+		defer cancel()
+		_, err := o.node.provisioning.Apply(ctx, directory.Change{Settings: []directory.Setting{setting}}, provision.Options{})
+		done(err)
+	}()
 }
 
 func (o office) Alert(alert call.Alert, done func()) {

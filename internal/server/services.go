@@ -7,6 +7,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/script"
 	"stayline/internal/ledger/notes"
+	"stayline/internal/provision/directory"
 	"stayline/internal/server/callstore"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sounds"
@@ -18,6 +19,8 @@ type Office interface {
 	FindRinging(wanted lamps.Search, done func(ident.CallID))
 	// Alert calls done once the tenant's webhook has taken it.
 	Alert(alert call.Alert, done func())
+	// Set changes the provisioning. Its error is directory.Problems if that does not allow it.
+	Set(setting directory.Setting, done func(error))
 }
 
 // services answers calls' requests. A new kind needs a case here, and nothing of the owner.
@@ -42,6 +45,14 @@ func (s services) ask(q script.Question, done func(script.Reply, error)) {
 	switch {
 	case q.Notes != nil:
 		s.store.Read(*q.Notes, func(page notes.Page, err error) { done(script.Reply{Page: page}, err) })
+	case q.Set != nil:
+		s.office.Set(*q.Set, func(err error) {
+			if _, refused := errors.AsType[directory.Problems](err); refused {
+				done(script.Reply{Refused: true}, nil)
+				return
+			}
+			done(script.Reply{}, err)
+		})
 	case q.Seal != nil:
 		s.seal(*q.Seal, func(file sounds.File, err error) {
 			if errors.Is(err, sounds.ErrEmpty) {

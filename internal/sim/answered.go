@@ -27,7 +27,10 @@ const (
 	// helpline is forwarded to bob. A pickup of it has the digits of an emergency call.
 	helpline = "2911"
 
+	slot = "701"
+
 	speechTime = 2500 * time.Millisecond
+	returnTime = 6 * time.Second
 )
 
 func provisionAnswered(file *directory.File) {
@@ -40,6 +43,7 @@ func provisionAnswered(file *directory.File) {
 			{Extension: salesMenu, Greeting: "sales", Keys: map[string]directory.Destination{"5": bob, "7": carol}},
 			{Extension: announcement, Greeting: "closed"},
 		}
+		tenant.Parking = &directory.Parking{Extension: "700", Slots: []string{slot}, ReturnSeconds: int(returnTime.Seconds())}
 		tenant.Phones = append(tenant.Phones, directory.Phone{Extension: box, Password: password, Voicemail: &directory.Voicemail{PIN: boxPIN}})
 		tenant.Groups = append(tenant.Groups, directory.Group{Extension: longWay, Members: []directory.Destination{bob}}, directory.Group{Extension: helpline, Members: []directory.Destination{bob}})
 		for _, decoy := range []string{"310", "312", "302", "33102", "31102", "31002", "02", "10"} {
@@ -65,6 +69,9 @@ var answeredStories = map[string]func(*stage){
 	"mailbox":           visitMailbox,
 	"greeting":          recordGreeting,
 	"help-or-pickup":    helpOrPickup,
+	"parked":            parkAndRetrieve,
+	"parked-too-long":   func(s *stage) { park(s, "700").ringsBack() },
+	"forward-by-code":   forwardByCode,
 }
 
 // DrawAnswered returns a seed's plain, harsh or draining plan, with menus and mailboxes in place of its stories.
@@ -163,6 +170,7 @@ func (v *visitor) isPutThrough(to *party) bool {
 		v.await(patience, func() bool { return callee.Over() || callee.confirmedAt != 0 && v.world.judge.bridged(callee) })
 	}
 	if !callee.Over() {
+		v.withCluster = false
 		v.talk(v.end, callee)
 		v.hangUp(callee, v.end)
 		return true
@@ -175,7 +183,10 @@ func (v *visitor) isPutThrough(to *party) bool {
 }
 
 func (v *visitor) isDismissed() {
-	v.await(patience, func() bool { return v.Over() || len(v.said()) > 0 && !v.fed() })
+	v.await(patience, func() bool {
+		playing, _ := v.world.playingTo(v.end)
+		return v.Over() || len(v.said()) > 0 && playing == ""
+	})
 	if v.fedUntil = v.world.now; !v.await(patience, v.Over) {
 		v.broken("%v is not cleared after %q", v.end, v.said())
 	}
@@ -192,6 +203,7 @@ func transferToMenu(s *stage) {
 		s.hope(false, "the transfer is made")
 	}
 	transferor.HangUp(trace.Transferred)
+	customer.withCluster = true
 	(&visitor{stage: s, end: customer}).reachBob(replies{"sales": "5"})
 }
 

@@ -113,6 +113,11 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 	for _, e := range ends {
 		left, legs = append(left, e.left()), append(legs, leaving(e, record))
 	}
+	for i, e := range ends {
+		if e.withCluster { // That is the other end, and stays as long.
+			left, from, to = append(left, e.left()), append(from, legs[i].from), append(to, legs[i].to)
+		}
+	}
 	over := secondLast(left) // When fewer than two ends were left.
 	for i, e := range ends {
 		earliest := legs[i].from

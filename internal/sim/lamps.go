@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
+	"stayline/internal/provision/directory"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/store"
 )
 
 // wireLamps is for an Office plan. In any other, their messages would only change what each seed does.
@@ -41,6 +44,20 @@ func (in *incarnation) Show(shown lamps.Call) {
 // FindRinging implements server.Office.
 func (in *incarnation) FindRinging(wanted lamps.Search, done func(ident.CallID)) {
 	in.toLamps(func(s *lamps.Service) { s.FindRinging(wanted, done) })
+}
+
+// Set implements server.Office.
+func (in *incarnation) Set(setting directory.Setting, done func(error)) {
+	w := in.world
+	in.loop.later(w.delay(lateCommit), func() {
+		if in.node.cut() || !w.store.hasMajority() {
+			done(store.ErrBusy)
+			return
+		}
+		next, _, err := w.directory().(*directory.Snapshot).With(directory.Change{Settings: []directory.Setting{setting}})
+		w.changed = cmp.Or(next, w.changed)
+		done(err)
+	})
 }
 
 // Alert implements server.Office.

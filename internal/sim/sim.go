@@ -19,6 +19,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
+	"stayline/internal/provision/directory"
 )
 
 // Plan is one run.
@@ -103,6 +104,8 @@ type world struct {
 	judge  judge
 	faults faults
 	sounds sounds
+	// changed is the provisioning once a phone has changed it.
+	changed *directory.Snapshot
 
 	foreseen string          // The part of an error's text that a story causes servers to log.
 	holdUps  []time.Duration // When a write or a message between servers began to be slow.

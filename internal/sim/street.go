@@ -59,7 +59,8 @@ type end struct {
 	notified    int
 	notifiedAt  time.Duration
 	dismissedAt time.Duration // When the operator hung its call up.
-	fedUntil    time.Duration // When the cluster, which had answered it and was about to hang up, first sent it no audio.
+	fedUntil    time.Duration // When the cluster, which had answered it and was about to hang up, first played it nothing.
+	withCluster bool          // Its transferor has left it to a script, which has not put it through.
 	onlyEarly   bool          // It gave a saved caller early media, and its answer never had our ACK.
 	confirmedAt time.Duration
 	severed     bool

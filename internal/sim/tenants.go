@@ -32,6 +32,9 @@ func hostOf(tenant, index int) netip.AddrPort {
 var provisioned = sync.OnceValue(func() directory.Directory { return build(provisioning()) })
 
 func (w *world) directory() directory.Directory {
+	if w.changed != nil {
+		return w.changed
+	}
 	if w.plan.Office {
 		return officeProvisioned()
 	}

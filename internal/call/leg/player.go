@@ -21,8 +21,8 @@ func Playable(codecs sdp.Codecs) sdp.Codecs {
 	return nil
 }
 
-// Player returns the cluster itself as the end's far end. With music, it holds.
-func (l *Leg) Player(music bool) Far {
+// Player returns the cluster itself as the end's far end.
+func (l *Leg) Player() Far {
 	far := Far{Source: Player, Answered: true}
 	codecs := Playable(l.Session.Wants())
 	switch named := Playable(l.Session.Named()); {
@@ -34,7 +34,7 @@ func (l *Leg) Player(music bool) Far {
 	default: // An end that finds no codec in our offer would hang up, and it may be calling for help.
 		codecs = PlayerOffer.With(sdp.Common)
 	}
-	far.Session.Remote.Codecs, far.Session.Holding = codecs, music
+	far.Session.Remote.Codecs = codecs
 	return far
 }
 

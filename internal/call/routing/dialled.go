@@ -30,6 +30,8 @@ type Meaning struct {
 	// emergency service that the same digits may mean.
 	PicksUp bool
 	Ringing string
+	// Code is set in place of all that. Target is then a refusal.
+	Code Code
 }
 
 // Read returns what a phone means. An extension wins over a code.
@@ -38,6 +40,9 @@ func Read(dir directory.Directory, tenant, dialled string) Meaning {
 	m := Meaning{Target: Dial(dir, tenant, dialled), Number: dialled}
 	if m.Target.Kind != Refusal && !m.Target.Emergency {
 		return m
+	}
+	if code := (router{dir: dir}).codeIn(tenant, dialled, m.Target.Emergency); code.Kind != NoCode {
+		return Meaning{Target: Refuse(NotFound), Number: dialled, Code: code}
 	}
 	for _, code := range pickupCodes {
 		if extension, found := strings.CutPrefix(dialled, code); found {

@@ -49,12 +49,11 @@ func (p Party) ShownName() string {
 
 // Identity is how a caller appears to a target.
 type Identity struct {
-	Number string `cbor:"1,keyasint,omitempty"`
-	Name   string `cbor:"2,keyasint,omitempty"`
+	Number, Name string
 	// Withheld hides Number from the person called.
-	Withheld bool `cbor:"3,keyasint,omitempty"`
+	Withheld bool
 	// Asserted is the number that a carrier is asked to trust and bill (RFC 3325).
-	Asserted string `cbor:"-"`
+	Asserted string
 }
 
 // Visible returns the number that the person called sees, or Anonymous.

@@ -40,6 +40,9 @@ const (
 	Menu    // The menu Name.
 	Mailbox // It takes a message for the extension Name.
 	Login   // It lets an owner into a mailbox. Name is the code that was dialled.
+	Parking // It parks the caller in a free slot.
+	Slot    // It parks a transferee in the slot Name, and gives any other caller the call that is there.
+	Setting // It carries out a Code.
 )
 
 // Target is one step of a call's way.
@@ -63,6 +66,8 @@ type Target struct {
 	Closed bool `cbor:"12,keyasint,omitempty"`
 	// Feature says that Trunks is a feature server.
 	Feature bool `cbor:"13,keyasint,omitempty"`
+	// Intercom asks a Phone to answer by itself.
+	Intercom bool `cbor:"36,keyasint,omitempty" level:"2"`
 
 	// Until At has looked at them: the hours of its number and its own, and whether the tenant's night switch is on.
 	numberHours, groupHours *directory.Hours
@@ -85,6 +90,9 @@ func (t Target) At(now time.Time) Target {
 	}
 	return closed
 }
+
+// NeedsPrompts reports whether a scripted target is of no use to a caller who cannot hear them.
+func (t Target) NeedsPrompts() bool { return t.Kind < Parking }
 
 // Refuse returns a target that fails at once.
 func Refuse(failure Failure) Target { return Target{Failure: failure} }
@@ -189,8 +197,7 @@ func (r router) extension(tenant, name string) (Target, bool) {
 	}
 	group, ok := r.dir.Group(tenant, name)
 	if !ok {
-		menu, ok := r.dir.Menu(tenant, name)
-		return Target{Kind: Menu, Tenant: tenant, Name: name, Ring: scriptRing, groupHours: menu.Hours, night: r.isNight(tenant, menu.Hours)}, ok
+		return r.scripted(tenant, name)
 	}
 	ring := groupRing
 	if group.InOrder || group.NoAnswer != "" || group.Voicemail != nil {
@@ -200,6 +207,19 @@ func (r router) extension(tenant, name string) (Target, bool) {
 		Kind: Group, Tenant: tenant, Name: name, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring),
 		groupHours: group.Hours, night: r.isNight(tenant, group.Hours),
 	}, true
+}
+
+func (r router) scripted(tenant, name string) (Target, bool) {
+	target := Target{Kind: Menu, Tenant: tenant, Name: name, Ring: scriptRing}
+	if menu, ok := r.dir.Menu(tenant, name); ok {
+		target.groupHours, target.night = menu.Hours, r.isNight(tenant, menu.Hours)
+		return target, true
+	}
+	lot, ok := r.dir.Parking(tenant)
+	if target.Kind = Slot; name == lot.Extension {
+		target.Kind = Parking
+	}
+	return target, ok && (name == lot.Extension || slices.Contains(lot.Slots, name))
 }
 
 func (r router) dial(tenant, dialled string) Target {
@@ -294,7 +314,7 @@ func Fallback(dir directory.Directory, target Target, failure Failure) (to direc
 		group, _ := dir.Group(target.Tenant, target.Name)
 		return cmp.Or(group.NoAnswer, mailboxOf(group.Extension, group.Voicemail)), "no-answer"
 	}
-	if target.Kind != Phone {
+	if target.Kind != Phone || target.Intercom {
 		return "", ""
 	}
 	phone, _ := dir.Phone(target.Tenant, target.Name)

@@ -6,6 +6,7 @@
 package script
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -22,6 +23,7 @@ const (
 	answerPause, answerTime = 200 * time.Millisecond, 2 * time.Second
 	// askTime outlasts an election, and askAgain is the wait after a try that failed.
 	askTime, askAgain = 20 * time.Second, 500 * time.Millisecond
+	replayAfter       = 2 * time.Second
 	// maxUnasked bounds the Dials without a key between them, for a loop that provisioning cannot see.
 	maxUnasked = 10
 )
@@ -105,6 +107,7 @@ type Script struct {
 	Entry     entry        `cbor:"8,keyasint,omitzero"`
 	Recording recording    `cbor:"9,keyasint,omitzero"`
 	Unasked   int          `cbor:"10,keyasint,omitempty"`
+	Holds     []string     `cbor:"11,keyasint,omitempty"`
 
 	last    Outcome
 	effects Effects
@@ -119,7 +122,15 @@ func New(serial uint32) Script {
 }
 
 // Restart is for a new Program on the same line.
-func (s *Script) Restart() { s.finish(Outcome{}); s.Verbs, s.last = nil, Outcome{} }
+func (s *Script) Restart() { s.finish(Outcome{}); s.Verbs, s.Holds, s.last = nil, nil, Outcome{} }
+
+// Held returns the holds that the call has taken, or may have, and is to give up when the script ends.
+func (s *Script) Held() []string {
+	if s.Doing() == Commits {
+		return slices.Concat(s.Holds, s.Verbs[0].Txn.Hold)
+	}
+	return s.Holds
+}
 
 // Doing returns the kind of the verb in progress.
 func (s *Script) Doing() Kind {
@@ -179,7 +190,7 @@ func (s *Script) move(w World, p Program, v *Verb) {
 	case Records:
 		s.record(w, v)
 	case Waits:
-		if s.Phase == fresh {
+		if s.Keypad.Typed = ""; s.Phase == fresh {
 			s.enter(waiting, w.Now.Add(v.For))
 		} else if txn.Due(s.Until, w.Now) {
 			s.finish(Outcome{})
@@ -227,7 +238,7 @@ func (s *Script) answer(w World, v *Verb) {
 	case !w.Line.Admitted && !s.Answering:
 	case w.Line.Deaf && v.Urgent:
 		s.finish(Outcome{Failure: routing.Incompatible})
-	case w.Line.Deaf:
+	case w.Line.Deaf && !v.Lenient:
 		s.effects.Act = new(HangUp(routing.Incompatible))
 	case s.Phase == fresh && s.Answering, txn.Due(s.Until, w.Now):
 		s.finish(Outcome{})
@@ -277,9 +288,13 @@ func (s *Script) Fail(why routing.Failure) { s.finish(Outcome{Failure: why}) }
 
 // Committed takes the result of Effects.Txn.
 func (s *Script) Committed(number uint32, result notes.Result) {
-	if s.Doing() == Commits && number == s.Serial {
-		s.finish(Outcome{Result: result})
+	if s.Doing() != Commits || number != s.Serial {
+		return
 	}
+	if result.Held != "" {
+		s.Holds = append(s.Holds, result.Held)
+	}
+	s.finish(Outcome{Result: result})
 }
 
 // Replied takes the answer to Effects.Question.
@@ -313,6 +328,13 @@ func (s *Script) Report(r *media.Report, now time.Time) {
 	}
 	s.Entry.checked = s.Entry.checks > 0
 	s.Recording.report(r.Taped, now)
+}
+
+// Unheard says how long nothing could be played. After a long time a Play starts again, since nothing else would repeat it.
+func (s *Script) Unheard(length time.Duration) {
+	if length >= replayAfter && s.Doing() == Plays {
+		s.enter(fresh, time.Time{})
+	}
 }
 
 // Interrupted says that a fault may have held up the caller's keys, or an answer. What waits for them gets more time.

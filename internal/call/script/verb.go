@@ -3,6 +3,7 @@ package script
 import (
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call/routing"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
@@ -40,7 +41,9 @@ type Verb struct {
 	Question Question              `cbor:"8,keyasint,omitzero"`
 	Cause    routing.Failure       `cbor:"9,keyasint,omitzero"`
 	News     media.Sounds          `cbor:"12,keyasint,omitempty"`
-	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm.
+	Call     ident.CallID          `cbor:"13,keyasint,omitempty"`
+	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm. It has an Answer
+	// take a caller who cannot hear prompts.
 	Lenient bool `cbor:"10,keyasint,omitempty"`
 	// Urgent is for what stands between a caller and an emergency service. An Answer that finds no codec for prompts
 	// fails and leaves the call up. A Gather lasts urgentTime at most, whatever the caller or the anchor does, and begins
@@ -75,7 +78,7 @@ func Dial(to directory.Destination, ahead string) Verb {
 // Wait plays the call's music.
 func Wait(d time.Duration) Verb { return Verb{Kind: Waits, For: d} }
 
-// Commit takes holds and changes notes, once, in the same write as the call's save.
+// Commit takes holds and changes notes, once, in the same write as the call's save. Holds end with the script.
 func Commit(txn notes.Txn) Verb { return Verb{Kind: Commits, Txn: &txn} }
 
 // Record takes what the caller says until #, a long silence or the given time. It fails if the store lost more than a second of it.
@@ -89,7 +92,12 @@ func Ask(q Question) Verb { return Verb{Kind: Asks, Question: q} }
 // PickUp has the caller answer the call that rings an extension. The script is over unless that fails.
 func PickUp(extension string) Verb { return Verb{Kind: PicksUp, To: directory.Destination(extension)} }
 
-// HangUp ends the call.
+// Retrieve is PickUp for a call that is parked in a slot.
+func Retrieve(call ident.CallID, slot string) Verb {
+	return Verb{Kind: PicksUp, Call: call, To: directory.Destination(slot)}
+}
+
+// HangUp ends the call. Before Answer it refuses the caller, or fails the transfer that led here.
 func HangUp(cause routing.Failure) Verb { return Verb{Kind: HangsUp, Cause: cause} }
 
 // Question has one of its fields. It is put again after a takeover, so it must do no harm twice.
@@ -97,6 +105,8 @@ type Question struct {
 	Notes *notes.Query `cbor:"1,keyasint,omitempty"`
 	// Seal asks for the file of a recording that has ended.
 	Seal *sounds.ID `cbor:"2,keyasint,omitempty"`
+	// Set changes the provisioning.
+	Set *directory.Setting `cbor:"3,keyasint,omitempty"`
 }
 
 // Reply answers a Question.
@@ -104,6 +114,8 @@ type Reply struct {
 	Page notes.Page
 	// File has no samples if nothing was recorded.
 	File sounds.File
+	// Refused says that the provisioning does not allow a Set.
+	Refused bool
 }
 
 // Outcome is how a verb ended.

@@ -1,6 +1,9 @@
 package judge
 
-import "stayline/internal/lab/scenario"
+import (
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+)
 
 // judgeRecords matches the records to the endpoints' own list of calls.
 func (j *judge) judgeRecords() {
@@ -14,7 +17,7 @@ func (j *judge) judgeRecords() {
 			j.count(scenario.DuplicateRecords, "%v has %d records", c, len(c.records))
 		case len(c.records) == 0 && admitted:
 			j.count(scenario.MissingRecords, "%v (%s), with status %d", c, c.SIPCallID, c.Status)
-		case len(c.records) == 0:
+		case len(c.records) == 0, c.Kind == trace.Retrieval && c.records[0].Cause == "picked_up": // The parked call's record has its leg.
 		case c.Answered != 0 && c.records[0].AnsweredAt == nil:
 			j.count(scenario.MissingRecords, "%v was answered at %v, and its record says that it never was", c, c.Answered)
 		default:

@@ -26,6 +26,8 @@ type Change struct {
 	// Phones and Numbers are rows of an import: they change only what they give.
 	Phones  []PhoneRow  `json:"phones,omitempty"`
 	Numbers []NumberRow `json:"numbers,omitempty"`
+	// Settings come from phones, not through the API.
+	Settings []Setting `json:"-"`
 	// Delete removes things. A tenant takes all of its own with it.
 	Delete []Ref `json:"delete,omitempty"`
 	// Cleared names fields that File omits on purpose. They do not stay, though they otherwise would.
@@ -107,6 +109,9 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	}
 	for i, row := range change.Numbers {
 		e.numberRow(place{list: "numbers", index: i}, row)
+	}
+	for i, setting := range change.Settings {
+		e.setting(place{list: "settings", index: i}, setting)
 	}
 	e.checkExtensionStarts(change.Phones)
 	for i, ref := range change.Delete {

@@ -331,12 +331,13 @@ func readTerms(dir directory.Directory, caller auth.Caller, request *sipgo.Reque
 	}
 	named, isDomain := dir.TenantByDomain(request.To().Address.Host)
 	_, isPhone := dir.Phone(watched.Tenant, watched.Extension)
+	lot, _ := dir.Parking(watched.Tenant)
 	switch {
 	case t.Topic.Event != dialogEvent && t.Topic.Event != summaryEvent:
 		return refuse(sip.StatusBadEvent, "Bad Event", sipgo.NewHeader("Allow-Events", Events))
 	case caller.Trunk != "" || isDomain && named.Name != caller.Tenant:
 		return refuse(sipgo.StatusForbidden, "Forbidden")
-	case !isPhone && (t.Topic.Event == dialogEvent || !hasMailbox(dir, *watched)):
+	case t.Topic.Event == dialogEvent && !isPhone && !slices.Contains(lot.Slots, watched.Extension), t.Topic.Event == summaryEvent && !hasMailbox(dir, *watched):
 		return refuse(sipgo.StatusNotFound, "Not Found")
 	case !accepts(request, t.Topic.contentType()):
 		return refuse(sipgo.StatusNotAcceptable, "Not Acceptable", sipgo.NewHeader("Accept", t.Topic.contentType()))

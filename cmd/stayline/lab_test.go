@@ -73,7 +73,7 @@ func (o *operator) expect(report *judge.Report, verdict judge.Verdict) {
 func TestLabSmallScenariosPass(t *testing.T) {
 	t.Parallel()
 	const longer = "lease_ms: 160\n"
-	for name, lease := range map[string]string{"small-server-loss": "", "small-leader-loss": longer, "small-fixed-addresses": longer, "small-business": longer} {
+	for name, lease := range map[string]string{"small-server-loss": "", "small-leader-loss": longer, "small-fixed-addresses": longer, "small-business": longer, "small-menus": longer} {
 		t.Run(name, func(t *testing.T) {
 			o := newLabOperator(t)
 			o.saveScenario(name, "\naddresses:", "\n"+lease+"addresses:")
@@ -178,7 +178,7 @@ func TestLabSharesAgainstARunningCluster(t *testing.T) {
 
 func TestDemo(t *testing.T) {
 	output, err := newLabOperator(t).command("demo --lease 160ms").CombinedOutput()
-	for _, want := range []string{"http://127.0.0.1:", "Freezing s", "calls went through it", "0 too many"} {
+	for _, want := range []string{"http://127.0.0.1:", "Freezing s", "calls went through it", "0 led to a wrong place", "0 too many"} {
 		if !strings.Contains(string(output), want) || err != nil {
 			t.Fatalf("%v, and want %q in:\n%s", err, want, output)
 		}

@@ -87,6 +87,8 @@ func Heard(report *judge.Report) string {
 	line("\nWhat the callers heard when %s died:", fault.Nodes[0])
 	line("  %d calls went through it, and %.0f were lost.", fault.CallsHit, report.Pass[scenario.LostSavedCalls].Measured)
 	line("  Their audio paused for %.0f ms (median), and %.0f ms at worst.", silence.P50, silence.Worst)
+	line("  %d of them were in a voice menu. Of %d entries there, %d were asked for again, and %.0f led to a wrong place.",
+		fault.CallsInMenus, report.Traffic.MenuEntries, report.Traffic.AskedAgain, report.Pass[scenario.WrongDigits].Measured)
 	line("  The longest pause in any other call was %.0f ms; packets are 20 ms apart.", max(20, report.Unlimited[scenario.BystanderGap]))
 	line("  The survivors took over %d calls, sent %d re-INVITEs and left %d ends alone.", fault.CallsTakenOver, fault.Reinvites, fault.EndsLeftAlone)
 	line("  %d of its idle phones were called 5 s later, and %d rang.", fault.PhonesCalled, fault.PhonesRang)

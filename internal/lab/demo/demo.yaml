@@ -24,7 +24,7 @@ concurrent_calls: 60
 answer_ratio: 0.8
 ring_s: [1, 3]
 call_length: {distribution: lognormal, median_s: 60, sigma: 0.8, max_s: 600}
-call_mix: {inbound: 0.35, outbound: 0.35, internal: 0.3}
+call_mix: {inbound: 0.2, outbound: 0.25, internal: 0.2, menu: 0.35}
 quirks: {strict_source: 0.5}
 
 # On loopback a killed process would close its sockets and so tell everyone. A frozen one is as silent as a lost machine.
@@ -43,3 +43,4 @@ pass:
   double_registrations: 0
   missing_records: 0
   duplicate_records: 0
+  wrong_digits: 0

@@ -83,6 +83,9 @@ func (j *judge) judgeFaults() {
 		for _, f := range c.faults {
 			if c.up(f.At) {
 				f.report.CallsHit++
+				if callee := c.firstCallee(); c.Kind == trace.Menu && (callee == nil || callee.Invited > f.At) {
+					f.report.CallsInMenus++
+				}
 				if c.owners.during(f.At, f.At).anyOn(f.Nodes) {
 					f.report.CallsOwned++
 				}

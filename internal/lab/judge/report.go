@@ -72,6 +72,7 @@ type FaultReport struct {
 	// CallsHit are the saved calls that its nodes owned (CallsOwned) or had an end of.
 	CallsHit       int `json:"calls_hit"`
 	CallsOwned     int `json:"calls_owned"`
+	CallsInMenus   int `json:"calls_in_menus,omitempty"` // Of those hit.
 	CallsTakenOver int `json:"calls_taken_over"`
 	Reinvites      int `json:"reinvites_sent"`
 	EndsLeftAlone  int `json:"ends_left_alone"`

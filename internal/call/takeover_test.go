@@ -644,3 +644,15 @@ func TestPhoneOnAFixedAddressIsNotLocalAfterAnOwnerThatSavedNothing(t *testing.T
 	w.takeOver()
 	expect(w, "the re-INVITEs", a.Reinvites, 1)
 }
+
+func TestACalleeThatAnswersInTheGapGetsItsReinvite(t *testing.T) {
+	scripted(t, func(w *world) {
+		caller, desk := w.phone("100"), w.phone("101")
+		a := caller.Dial("101")
+		b := w.rings(desk)
+		w.crash(gap)
+		b.Answer()
+		w.talks(a, b)
+		expect(w, "the re-INVITEs", b.Reinvites, 1)
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
+	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 )
 
@@ -654,5 +655,23 @@ func TestACalleeThatAnswersInTheGapGetsItsReinvite(t *testing.T) {
 		b.Answer()
 		w.talks(a, b)
 		expect(w, "the re-INVITEs", b.Reinvites, 1)
+	})
+}
+
+func TestAPhoneThatIgnoresAnHeirsInviteIsCancelledWhenThatTimesOut(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) { f.Tenants[0].Phones[1].RingSeconds = 60 })
+		desk := w.phone("101")
+		a := w.phone("100").Dial("101")
+		b := w.rings(desk)
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.HasPrefix(string(data), "SIP/2.0 1") {
+				send(flow, data)
+			}
+		}
+		w.takeOver()
+		w.wait(33 * time.Second)
+		expect(w, "the states", [2]bool{a.State == calltest.Down, b.State == calltest.Down}, [2]bool{true, true})
 	})
 }

@@ -350,6 +350,9 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 	case !s.Session.Remote.Known():
 		s.Call.Failed(s.Leg, routing.Incompatible, false)
 	default:
+		if s.Reinvite.Wanted && !s.Ack.Overdue {
+			s.offers().want(0) // It rang through a fault, and takes its turn like any other end.
+		}
 		s.State, s.Reinvite.Wanted = Up, s.Reinvite.Wanted || s.Ack.Overdue
 		s.Timer.Renew(session.GrantedTimer(res), s.Now)
 		s.Call.Answered(s.Leg)
@@ -368,6 +371,9 @@ func (o *Outgoing) cancel(s Side) {
 	o.Phase, o.Timer, s.Queue = Cancelled, txn.Timer{Expires: s.Now.Add(txn.Timeout)}, nil
 	s.Queue.Add(sipgo.CANCEL, content)
 }
+
+// mayRingUnheard reports whether the end may ring since before a takeover, and ignore the heir's copies.
+func (o *Outgoing) mayRingUnheard() bool { return o.Phase == Sent && !o.Unheard.To.IsZero() }
 
 // cancelAnew has a first INVITE whose fate is unknown cancelled from the start. It may be ringing, so there is no
 // wait for a provisional response.
@@ -419,7 +425,7 @@ func (o *Outgoing) tick(s Side) {
 		o.oversize.copied(s, o)
 		s.Route().check()
 	case txn.TimedOut:
-		if o.Phase >= Cancelled && s.IsPhone() && s.Path.Retry() {
+		if o.Phase >= Cancelled && s.IsPhone() && s.Path.Retry() || o.mayRingUnheard() {
 			o.cancelAnew()
 			return
 		}

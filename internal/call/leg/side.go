@@ -58,7 +58,7 @@ func (s Side) SettleRequests(replacedByCallback bool) {
 	switch in := s.In; {
 	case s.State != Clearing || s.Life.HoldsBye():
 	case s.Out != nil:
-		if s.Out.Phase == Sent && !s.Out.Unheard.To.IsZero() { // It may ring since before a takeover, and ignore the heir's copies.
+		if s.Out.mayRingUnheard() {
 			s.Out.cancelAnew()
 		}
 		s.Out.cancel(s)

@@ -28,7 +28,7 @@ func (j *judge) judgeReinvites() {
 			}
 			report.CallsTakenOver++
 			for _, e := range c.ends {
-				if e.talking(heir.from) && len(e.paths) > 0 && !c.answeredBy(heir) {
+				if e.talking(heir.from) && len(e.paths) > 0 && (!e.Caller || !c.answeredBy(heir, fenced)) {
 					j.judgeEnd(c, e, heir, before, report)
 				}
 			}
@@ -36,10 +36,10 @@ func (j *judge) judgeReinvites() {
 	}
 }
 
-// answeredBy reports whether the call was still ringing when the heir took it. A callee's 200 may have been waiting then,
-// but it is the heir that sets up that dialog, and so has nothing to tell it.
-func (c *call) answeredBy(heir tenure) bool {
-	return !c.up(heir.from) && slices.ContainsFunc(c.records, func(r records.Record) bool {
+// answeredBy reports whether the call was still ringing when the heir took it, which then has nothing to tell its caller.
+// The heir's 200 may reach that before the lab sees the claim.
+func (c *call) answeredBy(heir tenure, fenced trace.Time) bool {
+	return !c.up(fenced) && slices.ContainsFunc(c.records, func(r records.Record) bool {
 		return r.AnsweredAt != nil && slices.ContainsFunc(r.Owners, func(o records.Owner) bool { return o.Epoch == heir.epoch && !r.AnsweredAt.Before(o.Since) })
 	})
 }

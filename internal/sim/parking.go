@@ -29,7 +29,10 @@ func (s *stage) slotTaken() bool {
 
 // parkAndRetrieve has two phones dial the slot at once. One of them gets the call.
 func parkAndRetrieve(s *stage) {
+	lamp := s.watch(s.carol.newConsole(), "dialog", slot)
 	v := park(s, slot)
+	floats := func() bool { return !s.world.plan.Fixed } // A lamp on a lost fixed address waits for its refresh.
+	s.shows(lamp, "confirmed", floats)
 	pickers := []*end{s.dial(s.carol, slot), s.dial(s.bob, slot)}
 	var winners []*end
 	for _, picker := range pickers {
@@ -45,6 +48,7 @@ func parkAndRetrieve(s *stage) {
 	if s.talk(v.end, winners[0]); s.slotTaken() {
 		s.broken("%v has been taken, and its slot is not free", v.end)
 	}
+	s.shows(lamp, "terminated", floats)
 	s.hangUp(winners[0], v.end)
 }
 

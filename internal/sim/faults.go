@@ -270,11 +270,11 @@ func (f *faults) freeze(d time.Duration, threads ...*thread) {
 }
 
 func (f *faults) cut(n *node, d time.Duration, deaf, mute int) {
-	if n.deaf == 0 {
-		n.deafAt = f.world.now
-	}
 	if n.mute == 0 {
 		n.muteAt = f.world.now
+	}
+	if n.deaf == 0 { // It prolongs a muteness, in which no renewal has left that could be answered.
+		n.deafAt = n.muteAt
 	}
 	n.deaf, n.mute = n.deaf+deaf, n.mute+mute
 	f.repair(d, func() { n.deaf, n.mute = n.deaf-deaf, n.mute-mute })

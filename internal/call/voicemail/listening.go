@@ -1,7 +1,8 @@
 package voicemail
 
 import (
-	"cmp"
+	"hash/crc32"
+	"slices"
 
 	"stayline/internal/call/script"
 	"stayline/internal/media"
@@ -9,18 +10,20 @@ import (
 	"stayline/internal/voicemail/mailbox"
 )
 
+// maxPlayed bounds what a call stores. Any further new messages are heard again as saved ones.
+const maxPlayed = 1000
+
 // listening plays the new messages and then the saved ones, each from the oldest.
 type listening struct {
 	Folder mailbox.Folder `cbor:"1,keyasint,omitempty"`
 	// After is the key of the last message of the folder that was read, and Message that one while it is being heard.
 	After   string           `cbor:"2,keyasint,omitempty"`
 	Message *mailbox.Message `cbor:"3,keyasint,omitempty"`
-	// FirstNew and LastNew span the new messages of this visit, which are not played again among the saved ones.
-	FirstNew string       `cbor:"4,keyasint,omitempty"`
-	LastNew  string       `cbor:"5,keyasint,omitempty"`
-	Stage    listenStage  `cbor:"6,keyasint,omitempty"`
-	Tries    int          `cbor:"7,keyasint,omitempty"`
-	News     media.Sounds `cbor:"8,keyasint,omitempty"` // Said before the next message.
+	// Played has a checksum of each new message of this visit, which is not played again among the saved ones.
+	Played []uint32     `cbor:"9,keyasint,omitempty"`
+	Stage  listenStage  `cbor:"6,keyasint,omitempty"`
+	Tries  int          `cbor:"7,keyasint,omitempty"`
+	News   media.Sounds `cbor:"8,keyasint,omitempty"` // Said before the next message.
 }
 
 // listenStage is what listening waits for. The values are stored.
@@ -64,11 +67,10 @@ func (l *listening) fetched(w script.World, s *Session, found []mailbox.Message)
 		return l.fetch(w, s)
 	}
 	l.Message, l.After = &found[0], found[0].Key()
-	if l.Folder == mailbox.New {
-		l.FirstNew, l.LastNew = cmp.Or(l.FirstNew, l.After), l.After
-	} else if l.FirstNew <= l.After && l.After <= l.LastNew {
-		l.After = l.LastNew
+	if sum := crc32.ChecksumIEEE([]byte(l.After)); slices.Contains(l.Played, sum) && l.Folder == mailbox.Saved {
 		return l.fetch(w, s)
+	} else if l.Folder == mailbox.New && len(l.Played) < maxPlayed {
+		l.Played = append(l.Played, sum)
 	}
 	intro := spoken.NewMessage
 	if l.Folder == mailbox.Saved {

@@ -10,17 +10,22 @@ import (
 
 var (
 	// mayHide spares a file without such a value its second parse.
-	mayHide = regexp.MustCompile(`:[ \t]+(?:[!&]|#\S)`)
+	mayHide = regexp.MustCompile(`(?m):[ \t]+(?:[!&]|#\S)|voicemail:[ \t\r]*(?:#|$)`)
 	// Any other value behind a # was most likely turned off on purpose.
-	secretName     = regexp.MustCompile(`(?:password|secret)$`)
+	secretName     = regexp.MustCompile(`(?:password|secret|^pin)$`)
 	commentedValue = regexp.MustCompile(`^#\S`)
 	// restOfAnchor is what the library leaves of one word that starts with &.
 	restOfAnchor = regexp.MustCompile(`^(?:$|[?:])`)
+	// poundKey is a menu's key that YAML reads as a comment.
+	poundKey = regexp.MustCompile(`(?m)^[ \t]+#:[ \t]+\S+[ \t\r]*$`)
 )
 
 // hidden finds text that the library takes for a tag, an anchor or a comment. An omitted password stays as it is,
 // so nothing else would show that the new one was dropped.
 func hidden(key, value *yaml.Node, want reflect.Type) *Error {
+	if key.Value == "voicemail" && value.Tag == "!!null" && value.Value == "" { // It looks like a mailbox, and reads as none.
+		return &Error{Line: key.Line, Message: "voicemail is empty; write `voicemail: {}` for a mailbox, or remove the line for none"}
+	}
 	if want.Kind() != reflect.String || value.Kind != yaml.ScalarNode {
 		return nil
 	}

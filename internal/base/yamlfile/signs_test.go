@@ -35,3 +35,25 @@ func TestTextThatBeginsWithASignIsReadAsWrittenOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAMailboxAPINOrAKeyIsNotDroppedInSilence(t *testing.T) {
+	for text, want := range map[string]string{
+		"voicemail:": ":1: voicemail is empty", "voicemail: # for Ann\r\nkeys: {}": ":1: voicemail is empty",
+		"voicemail:\n  pin: #4711": ":2: pin starts with", "keys:\n  1: 100\n  #: \"500\"\r\n": ":3: a # begins a comment",
+		"voicemail: {}": "", "voicemail: null": "", "voicemail:\n  pin: 4711": "", "keys:\n  \"#\": 500\n  #1: 100\n  #: two words": "",
+	} {
+		var file struct {
+			Voicemail *struct {
+				PIN string `yaml:"pin"`
+			} `yaml:"voicemail"`
+			Keys map[string]string `yaml:"keys"`
+		}
+		path := filepath.Join(t.TempDir(), "f.yaml")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path, &file); (err != nil) != (want != "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}

@@ -88,6 +88,9 @@ func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
 			return nil, mistake
 		}
 	}
+	if at := poundKey.FindIndex(text); at != nil {
+		return nil, &Error{path, 1 + bytes.Count(text[:at[0]], []byte("\n")), `a # begins a comment; write the key as "#"`}
+	}
 	var next yaml.Node
 	if err := decoder.Decode(&next); err != nil && !errors.Is(err, io.EOF) {
 		return nil, source.explain(err, target)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
 
@@ -24,4 +25,14 @@ func (call *Call) Owned() (cluster.Owned, error) {
 		ID: call.ID, Owner: call.Owner, Epoch: call.Epoch, Serial: call.Serial, Seen: call.Seen, Via: call.Via,
 		Offered: call.Offered, LastAlive: call.LastAlive, Summary: summary, Audio: call.Audio,
 	}, err
+}
+
+// CallIsOver reports whether a call is gone, or stays only until its ends are cleared. An unplugged phone makes that 32 s.
+func (s *State) CallIsOver(id ident.CallID) bool {
+	call := s.calls.get(id)
+	if call == nil {
+		return true
+	}
+	owned, err := call.Owned()
+	return err == nil && owned.Summary.Ended
 }

@@ -78,7 +78,7 @@ func (r *replicas) tendMailboxes() {
 func (r *replicas) deliver(draft *mailbox.Draft) {
 	w := r.world
 	_, known := r.drafts[draft.ID]
-	if !known || !ledger.Inspect(r.ledger, &ledger.FindCall{ID: draft.ID.Call}).Gone || w.now < w.sounds.hungUntil || !r.hasMajority() {
+	if !known || !r.ledger.CallIsOver(draft.ID.Call) || w.now < w.sounds.hungUntil || !r.hasMajority() {
 		r.drafts[draft.ID] = w.now + settleTime
 	}
 	if w.now >= r.drafts[draft.ID] {

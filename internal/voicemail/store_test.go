@@ -11,6 +11,8 @@ import (
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sounds"
@@ -54,6 +56,13 @@ func TestAHangUpDeliversAllOfTheSoundOnceWithoutTheLeaderOrADisk(t *testing.T) {
 	if state := must(s.State(t.Context(), c.draft.Box)); state.New != 1 {
 		t.Errorf("%+v", state)
 	}
+}
+
+func TestAMessageDoesNotWaitForAPhoneThatItsCallStillClears(t *testing.T) {
+	c := newSite(t, nil).call("acme").speak()
+	ended := ledger.CallOf(cluster.Owned{ID: c.draft.ID.Call, Serial: c.serial, Summary: cluster.CallSummary{Ended: true}})
+	must(ledgertest.Submit(c.server, &ledger.Commit{Save: ledger.Save{Writes: []ledger.Write{{Call: ended}}}}))
+	c.heard()
 }
 
 func TestCopiesAreRepairedAndNoMemberGoesBeforeThat(t *testing.T) {

@@ -83,7 +83,7 @@ func (d *deliverer) abandoned(draft mailbox.Draft) (gone bool) {
 	}
 	_ = d.Copy.Look(func(s *ledger.State) { // A copy that has gone back lacks the draft too.
 		stored := ledger.Inspect(s, new(ledger.FindNotes(notes.Named(sounds.DraftKey(draft.ID)))))
-		gone = len(stored.Notes) > 0 && ledger.Inspect(s, &ledger.FindCall{ID: draft.ID.Call}).Gone
+		gone = len(stored.Notes) > 0 && s.CallIsOver(draft.ID.Call)
 	})
 	return gone
 }

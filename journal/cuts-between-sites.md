@@ -10,24 +10,26 @@ A link is now also *silent*, once three probes in a row are overdue and the firs
 
 | Use | Why it is safe | Worst silence before and after, ms |
 |---|---|---|
-| Audio goes by way of a third server | It is undone by the next answer, and needs no decision. [We had rejected it](bad-links.md) as a cure, and the replacement still follows. | 2,400 to 3,700 in earlier runs; PAIR |
-| A whole other site is silent, and none of one's own | A site's servers do not stall together and keep their leases. Once every server of one site has published that, no later finding can change the verdict, so nothing waits to settle. | 2,789; CUT |
+| Audio goes by way of a third server | It is undone by the next answer, and needs no decision. [We had rejected it](bad-links.md) as a cure, and the replacement still follows. | 2,400 to 3,700 in earlier runs; 399, 364, 384 |
+| A whole other site is silent, and none of one's own | A site's servers do not stall together and keep their leases. Once every server of one site has published that, no later finding can change the verdict, so nothing waits to settle. | 2,789; 604 to 1,128 in 19 runs, with a median of 741 |
 
-The figures include 100 ms for the address's move. Letting one server fence the other site on its own finding would save a write, but its own routing may be what has failed.
+The runs are the small `sites-*` scenarios, three or four at a time on 13 cores of a machine at a load of 30 to 75. The figures include 100 ms for the address's move, except with BGP.
+The fence is conditional on each fenced server's entry, so their own findings spoilt it up to seven times in a row. A server now adds nothing to its finding of a cut for 1.5 s.
+ Letting one server fence the other site on its own finding would save a write, but its own routing may be what has failed.
 The price is that a cut of 0.4 s now moves half the calls, once; the site then stays parted for a minute.
 
 ## A drain in a cut
 
 When the working site was drained, the parted servers found no sound server left, and became steady. Calls were then offered across the cut 25 times each, and the two sites' servers fenced each other every 2 s.
 Stopping the drained ones cost 4.1 s of silence, and left 49 ends stuck. Parted servers now publish their links, and count as heirs only once those to whom they have none are fenced.
-Finishing the drain by fencing the drained site was not built: it would give a gap of about 500 ms, and stopping the servers has the same effect.
+Stopping them now costs 1.4 to 2.1 s and no call, since the parted servers are no standbys. Finishing the drain by fencing the drained site was not built: it would give a gap of about 500 ms, and stopping the servers has the same effect.
 
 ## The uplink
 
 A site that had lost its uplink refused work for 20 s, even when the other then lost its own. With the uplinks failing in turn for 7 s, the second, third and fourth cuts were not taken over at all.
 Our first idea was one early try. But then a blip at the good site sends the calls to the dead one, and the good one must not refuse them back. So both try at once, for twelve holders in a row, and only then back off.
 
-A try of a dead uplink cost 3.7 s: 1 s for the address to arrive, and 15 probes 100 ms apart. A server that was cut off now waits 0.4 s and sends four at a time. A try that moves no call would need an address without phones,
+A try of a dead uplink cost 3.7 s: 1 s for the address to arrive, and 15 probes 100 ms apart. A server that was cut off now waits 0.4 s and sends four at a time. In `sites-uplink`, which has one such try, the worst silence was 1,688, 1,090 and 1,410 ms. With the uplinks failing in turn it was 3,864 and 2,140. A try that moves no call would need an address without phones,
 or probes from the machine's own address, which carriers may block. Neither was built.
 
 ## Not mended

@@ -6,7 +6,7 @@ None of these is traced. Most were seen on a crowded machine.
 |---|---|
 | A passing run of that script had a wrong bill and a missing re-INVITE. | Once |
 | A server that is alone beyond a cut, and reaches the store but too few grantors, rejoins and is fenced again every few seconds. It gets no work. | Once |
-| One end was silent for 640 ms in a site's loss, and the rest for 367 at most. Its anchor may have had no copy. | 1 of 12 losses |
+| One end was silent for 640 ms in a site's loss, and the rest for 367 at most. Its anchor may have had no copy. | Once |
 | Two sites with ARP behind routers [stay silent across a cut](cuts-between-sites.md#not-mended). | |
 | A returning server took over 2 s from its join to its first renewal, on a busy kernel. It now has 4 s; opening the packet rings is suspected. | 6 times in one run |
 | With 36 servers on 12 cores, at a load of 120, the cluster never finished starting: 170 fences, with leases that lapsed although they had grown to 640 ms, and others for "starved" or "no signalling". | Once |

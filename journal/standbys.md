@@ -47,6 +47,19 @@ Worst silence in ms. "Before" is the fence in the store alone.
 The `two-sites` runs are single ones on a shared machine. In the last, the loans came at 238 ms, the fence at 712 and the list at 970, so the old design would have given over 1,000 there.
 The claims land about 70 ms later at Harborline's size, in each of the three pairs. We did not trace that.
 
+## The lease between sites
+
+What is left is the lease. It was 2.5 times the wait for a renewal, and so counted the round trip, which hardly varies, 2.5 times. It now counts twice. On one segment nothing changes.
+These are the small `sites-*` scenarios, several at a time on a shared machine, with the 100 ms of the move taken off:
+
+| Worst silence, ms | Before | After, at a load of 30 to 60 | After, at a load of 70 |
+|---|---|---|---|
+| One server | 342, 343, 261 | 281, 245, 280, 337, 221, 639 | 338, 401, 353 |
+| The leader's site | 540 | 242, 222 | 244 |
+
+One server therefore misses 300 ms whenever the machine has stalled in the last 5 s, since leases then grow, to 640 ms in the worst run. On a virtual clock, 30 minutes of 1% loss and 10 ms of jitter at 70 ms gave no lapse with either rule
+(`go test ./internal/cluster/lease -run Noisy -noisy 30m`). On real processes `sites-noisy-link` was run for only 200 s, and replaced nobody.
+
 ## What went wrong
 
 - **The model found a hole** in striking a standby off. A majority had seen the new record, but one of them had lent under the old one just before, and its loan outlasted the holder's grant. A grantor now names the new record only when no loan runs.

@@ -36,7 +36,7 @@ func (l *Leg) openAudio() (err error) {
 	if err != nil {
 		return err
 	}
-	conn, err := listen(l.agent.Local)
+	conn, err := listenForAudio(l.agent.Local)
 	if err != nil {
 		return err
 	}
@@ -106,12 +106,11 @@ func (l *Leg) hear(conn *net.UDPConn) {
 	defer flush()
 	buffer, port := make([]byte, 1500), conn.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	for {
-		n, from, err := conn.ReadFromUDPAddrPort(buffer)
+		arrived, from, now, err := readAudio(conn, buffer)
 		if err != nil {
 			return
 		}
-		now := history.Now()
-		data, authentic, known := l.open(buffer[:n], from)
+		data, authentic, known := l.open(arrived, from)
 		var packet rtp.Packet
 		if !known || !l.agent.isServer(from) || packet.Unmarshal(data) != nil || packet.PayloadType != 0 {
 			continue

@@ -27,6 +27,11 @@ Connection tracking kept a connection's windows from before it left, and found e
 
 The script went from 4 of 4 phones deaf to none.
 
+That left out the connections that cannot be adopted. An audit with a drain and then the loss of every node had phones that were neither answered nor reset for 5 to 7 minutes:
+their address had come home to a machine that still tracked them as they were before the drain. We first suspected sockets that the killed process had left, but there were none.
+The heir now writes the entry before it provokes a reset too. `test/repro/net-firewall-hides-reset` went from 4 of 4 phones deaf to none.
+A connection that neither a binding nor a call names is still not known to the heir, so its phone must find out by itself.
+
 ## A second interface
 
 Linux answers ARP for any of its addresses on any interface, and the rings read one.

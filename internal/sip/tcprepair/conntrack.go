@@ -23,14 +23,14 @@ var tracker = sync.OnceValue(func() int {
 	return fd
 })
 
-// track tells a stateful firewall on this machine that the connection is established, and that it has missed some of its
+// Track tells a stateful firewall on this machine that the connection is established, and that it has missed some of its
 // bytes. Otherwise it judges the segments by what it saw when the connection was last here, or takes them for a stranger's.
 // A kernel that refuses has no such firewall, or no room for any connection.
-func (state State) track() {
+func Track(local, remote netip.AddrPort) {
 	request := nl.NewNetlinkRequest(unix.NFNL_SUBSYS_CTNETLINK<<8|nl.IPCTNL_MSG_CT_NEW, unix.NLM_F_CREATE)
 	request.AddData(&nl.Nfgenmsg{NfgenFamily: unix.AF_INET})
-	request.AddData(tuple(nl.CTA_TUPLE_ORIG, state.Remote, state.Local))
-	request.AddData(tuple(nl.CTA_TUPLE_REPLY, state.Local, state.Remote))
+	request.AddData(tuple(nl.CTA_TUPLE_ORIG, remote, local))
+	request.AddData(tuple(nl.CTA_TUPLE_REPLY, local, remote))
 	request.AddData(nl.NewRtAttr(nl.CTA_STATUS, binary.BigEndian.AppendUint32(nil, seenReply|assured|confirmed)))
 	request.AddData(nl.NewRtAttr(nl.CTA_TIMEOUT, binary.BigEndian.AppendUint32(nil, trackedFor)))
 	info := nl.NewRtAttr(unix.NLA_F_NESTED|nl.CTA_PROTOINFO, nil)

@@ -97,7 +97,7 @@ func (state State) complete(fd int) error {
 		}
 		rest = rest[n:]
 	}
-	state.track() // Only now, since until the socket was there the kernel may have answered a segment with a reset.
+	Track(state.Local, state.Remote) // Only now, since until the socket was there the kernel may have answered a segment with a reset.
 	return errors.Join(s.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP), Hear(fd))
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/sip"
+	"stayline/internal/sip/tcprepair"
 )
 
 // A phone does not notice that the server at the other end of its connection has died. So an heir that cannot
@@ -175,6 +176,7 @@ func (r *resets) provoke(flow sip.Flow, at sip.Sequence) {
 		return
 	}
 	provoked.Inc()
+	tcprepair.Track(flow.Local, flow.Remote) // Or a firewall that has seen the connection before drops all that the phone sends.
 	for _, flags := range [...]uint16{flagACK, flagSYN | flagACK} {
 		if (flags != flagACK || at != sip.Sequence{}) && s.open() {
 			r.send(flow.Remote.Addr(), straySegment(flow, at, flags))

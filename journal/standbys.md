@@ -67,5 +67,7 @@ One server therefore misses 300 ms whenever the machine has stalled in the last 
 - **A restarted member got healthy servers fenced**, where the majority needed it. It refused them for the loan that it assumed, heard a new server with a lease, and reported them. That was one of 600 seeds of a lost site.
 - **A quick restart cost a second gap.** Its fence named no heirs, so the loans had to run out first. It now names the standbys.
 - The reopening gives anchors the next epoch one by one, which used to be hidden by the silence. An anchor now takes the epoch before until the call is claimed, since that is still the call's own.
+- **A copy could keep an anchor from its call.** An attended transfer moves an anchor to the other call. If the holder was lost before its standby had heard of that, the heir refused every order for the anchor, and the end needed a new one
+  and a second re-INVITE. The seeds had let that pass, since the call went on. An anchor that is still as it was copied now gives way to the first order of any call. `test/repro/fence-standby-keeps-anchor-of-other-call` shows it.
 - We meant to keep the record of standbys in the server's entry. Every change of it would have spoilt a fence or a handover that was conditional on that entry.
 - `go test` kept the result of a model that had changed, since only `spin` had read the file.

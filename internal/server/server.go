@@ -175,7 +175,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	responses := holder.NewResponses()
 	s.orders = holder.NewOrders(holder.OrdersConfig{
-		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: copiedRelay{cfg.Relay, s.copies}, OnFarInvite: s.reach.NoteFarEnd, OnFull: s.serving.NoteFailure,
+		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: copiedRelay{cfg.Relay, s.copies, s.keeper}, OnFarInvite: s.reach.NoteFarEnd, OnFull: s.serving.NoteFailure,
 		OnInvite: func(id ident.CallID, flow sip.Flow) {
 			s.reach.NoteInvite(id, flow)
 			s.serving.NoteInvite(flow.Local.Addr())

@@ -83,9 +83,13 @@ func (c copiedConnections) Leave(ip netip.Addr, done func()) {
 type copiedRelay struct {
 	media.Relay
 	copies *standby.Holder
+	keeper *standby.Keeper
 }
 
-func (c copiedRelay) Install(spec media.Spec) error { return c.copies.Install(spec) }
+func (c copiedRelay) Install(spec media.Spec) error {
+	c.keeper.MakeWay(spec)
+	return c.copies.Install(spec)
+}
 
 func (c copiedRelay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) {
 	c.copies.Remove(at, call, epoch)

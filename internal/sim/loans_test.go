@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/cluster/lease"
+	"stayline/internal/lab/trace"
 )
 
 // standbysOf returns the nodes that keep a copy of an end's anchor.
@@ -124,3 +125,25 @@ func drawLoans(seed uint64) Plan {
 }
 
 func TestLoanSeeds(t *testing.T) { playSeeds(t, drawLoans, (*seedCount+9)/10) }
+
+// The transfer moves an anchor to the other call, and the standbys' copies still have it in the first.
+func TestAnHeirReopensAnAnchorThatItsCopyHadInAnotherCall(t *testing.T) {
+	tell(t, func(s *stage) {
+		customer, transferor := s.call(s.carol, alice, s.alice)
+		s.hold(transferor, customer, true)
+		consulting, target := s.call(s.alice, bob, s.bob)
+		s.pause(2 * steadyAfter)
+		holder, anchor := s.nodeOf(target), target.anchor
+		s.block(&holder.noSignallingTo, s.standbysOf(target)...)
+		transferor.Refer(bob, consulting.Leg)
+		s.pause(200 * time.Millisecond)
+		s.world.faults.hangStore(time.Second)
+		s.world.faults.strike(Fault{Kind: Crash}, holder)
+		s.pause(5 * time.Second)
+		transferor.HangUp(trace.Transferred)
+		if s.talk(customer, target); target.anchor != anchor {
+			s.broken("the target was moved from %v to %v", anchor, target.anchor)
+		}
+		s.hangUp(target, customer)
+	})
+}

@@ -33,6 +33,8 @@ type Keeper struct {
 
 	copies   map[copyKey]*kept
 	standing map[netip.Addr]standIn
+	// unordered has the anchors of inherited addresses that are still as they were copied, each with its call.
+	unordered map[netip.AddrPort]ident.CallID
 }
 
 type copyKey struct {
@@ -56,7 +58,7 @@ type standIn struct {
 func NewKeeper(env *part.Env, service Service, relay media.Relay) *Keeper {
 	return &Keeper{
 		Env: env, service: service, relay: relay,
-		copies: map[copyKey]*kept{}, standing: map[netip.Addr]standIn{},
+		copies: map[copyKey]*kept{}, standing: map[netip.Addr]standIn{}, unordered: map[netip.AddrPort]ident.CallID{},
 	}
 }
 
@@ -150,12 +152,26 @@ func (k *Keeper) standDown(key copyKey) {
 // Holding comes just before the server begins to hold an address. Anchors that it has opened as the standby of the last
 // holder stay.
 func (k *Keeper) Holding(address cluster.Address) {
-	if k.standing[address.IP].Epoch+1 == address.Epoch && !address.Planned {
+	maps.DeleteFunc(k.unordered, func(at netip.AddrPort, _ ident.CallID) bool { return at.Addr() == address.IP })
+	if standing, begun := k.standing[address.IP]; begun && standing.Epoch+1 == address.Epoch && !address.Planned {
 		delete(k.standing, address.IP)
+		for at, spec := range k.copies[copyKey{standing.holder, address.IP}].anchors {
+			k.unordered[at] = spec.Call
+		}
 	}
 	for key := range k.copies {
 		if key.ip == address.IP {
 			k.drop(key)
+		}
+	}
+}
+
+// MakeWay comes before each order for an anchor. A transfer or a pickup may have moved that to another call since it was
+// copied, and its removal from the first was lost with the holder.
+func (k *Keeper) MakeWay(order media.Spec) {
+	if call, copied := k.unordered[order.Anchor]; copied {
+		if delete(k.unordered, order.Anchor); call != order.Call {
+			k.relay.Remove(order.Anchor, call, ident.MaxEpoch)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # A second reading of the tests that changed with level 2
 
-A fault test may be replaced only by one as strict, and somebody who did not write the change checks that. A model that had written none of it read the changes to tests, judges, scenarios, repro scripts and mutants from 80de31e to 7e2b25b3.
+A fault test may be replaced only by one as strict, and somebody who did not write the change checks that. A model that had written none of it read the changes to tests, judges, scenarios, repro scripts and mutants from 80de31e to 1e17c1ba.
 It read the removed and changed lines, and only some of the new tests. It ran no lab scenario and no repro script.
 
 ## Changed tests and judges
@@ -19,6 +19,7 @@ It read the removed and changed lines, and only some of the new tests. It ran no
 | `TestMessageToALostOwner…` runs without standbys | Narrower. That is still a real setting, and with standbys its story cannot happen. |
 | The first election's test, and that of a stream of urgent writes | The first has a tighter successor on the real code. The second tested a shared queue, which is gone. |
 | Two repro scripts wait 7 s for an emergency call, or press 1 | They follow [the prompt](bug-calls-pickup-dials-emergency.md), which delays such a call by 5 s. The deleted case of a pickup that cannot work is in `choice_test.go`. |
+| The audit takes the kernel's time for a packet of audio | As strict. It leaves out only the delay of the audit's own reader. |
 | A first lease may take 4 s, and the lab waits for moves of over 5 s | The first follows the product, and the second concerns only a new scenario. |
 | `TestBillWhoseBoundsLeaveNoRoomForErrorHasADoubt` is deleted | It went with a rule that gave doubts without a fault. The judge's limit is unchanged. |
 

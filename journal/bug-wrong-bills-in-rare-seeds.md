@@ -1,6 +1,6 @@
 # About one seed in 5,000 gave a wrong bill
 
-**Fixed,** but for [what is left](#what-is-left).
+**Open** in part: see [what is left](#what-is-left).
 
 **Found by** the simulation at 1048c6f2, in eight seeds that no fix had seen. Fresh seeds and a lab with slow disks then found the others below.
 
@@ -51,5 +51,11 @@ Two kinds of bill are within their doubt, but shorter than the simulation's judg
 
 - Loan seed 15025334: a heartbeat told of an unsaved freeze, the store then hung, and the owner was replaced. The heir dated its loss from the freeze, 3.7 s too early. The heartbeat would need both times.
 - Silent seed 13012953: a silent end went without a BYE, and the later copies of its last re-INVITE had been dropped while its owner was looked up. It is billed to the first copy, 1.5 s sooner.
+
+Others are right, and state a doubt where the judge sees no fault. In 18046692 a takeover outlasted the judge's time for it. 19031923 was not read.
+
+In harsh seed 19042652 a call was answered and ended in the steps after an outage of 40 s. Our BYE left ahead of the 200 and got 481, so the caller stayed for 5 s, without audio. It was billed nothing, with no doubt. Why the BYE did not wait for the ACK is not traced.
+
+Each new batch of seeds has still found a bill outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All but that one are mended. The next 29,000 had none, but harsh 21012982 and 21024214 were 3.2 and 1.3 s shorter than could be known, within their doubts. They were not read. A fault's date still bounds the end of a silent leg that hangs up in it.
 
 **Tests.** `internal/call/liveness/rules_test.go`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

@@ -70,17 +70,17 @@ func (e *Evidence) allowForDelay() {
 		return
 	}
 	trouble, over := a.After, a.At.Add(-a.Calm)
-	if a.Late && over.Sub(txn.Latest(trouble.To, e.Back())) > txn.T1 {
-		trouble = Outage{cmp.Or(e.RangAt, over.Add(-txn.Timeout)), over}
+	if a.Late && !e.RangAt.IsZero() && over.Sub(txn.Latest(trouble.To, e.Back())) > txn.T1 {
+		trouble = Outage{e.RangAt, over}
 	}
 	for _, l := range append(slices.Clip(e.signal), lapse{Outage: trouble}) {
 		// The gaps between copies double, and the network may lose one more.
 		reaches := a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
 		// A holder that had missed nothing took it in another server's lapse.
-		spared := !a.Late && !a.Stream && l.To.Sub(a.At) > closeEnough
+		spared := !a.Late && !a.Stream && (l.To.Sub(a.At) > closeEnough || a.At.Sub(l.From) < closeEnough)
 		// A lapse may have been longer than anybody knows, and the callee's audio says that it was.
 		overtaken := a.At.Sub(e.Answer.Shown) > txn.T1 && a.At.Sub(l.To) < twoCopies
-		if l.To.After(e.RangAt) && a.At.Sub(l.From) > closeEnough && (reaches && !spared || overtaken) {
+		if l.To.After(e.RangAt) && l.From.Before(a.At) && (reaches && !spared || overtaken) {
 			rang := cmp.Or(e.RangAt, l.From.Add(-datingError)) // An heir may know no more.
 			e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(rang))
 		}

@@ -67,6 +67,10 @@ func TestCalleeMayHaveAnsweredAtAnyTimeSinceItLastRangIfAFaultCameBetween(t *tes
 			s.inherit()
 			return Arrival{At: at(10.2), Late: true, Calm: 200 * time.Millisecond}
 		},
+		"the fault is dated as it ends": func(s *story) Arrival {
+			s.outage(4.95, 4.99)
+			return Arrival{At: at(5), Late: true, Calm: time.Millisecond}
+		},
 		"the fault is dated too late": func(s *story) Arrival {
 			s.outage(4, 5)
 			return Arrival{At: at(5.5)}

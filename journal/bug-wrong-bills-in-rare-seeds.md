@@ -30,6 +30,7 @@ A bill's bounds rested on estimates: the date of a fault, one gap between two da
 | 17003337 | A BYE came 6 s after a 481, and passed for a first copy. | None does that follows a 481 by 0.5 s. |
 | 17052836 | A caller's ACK died with a fixed address, and only its anchor had a lapse. | That too puts the start in doubt. |
 | 15001148 | A talking end's BYE drew no copies, and its anchor then knew nothing. | Any late BYE on UDP draws them, until audio makes that needless. |
+| Harsh 19042652 | After a fault our BYE does not wait for the caller's ACK, which may have been lost. Here the 200 had been lost instead. The BYE got 481, a copy of the 200 then began the dialog, and the caller stayed in it, unbilled and without audio. | After a 481 to such a BYE the 200 is repeated, and another BYE follows the ACK. A wait of 250 ms for the ACK would have ended before the caller's address had moved. |
 
 ## What I got wrong
 
@@ -54,8 +55,6 @@ Two kinds of bill are within their doubt, but shorter than the simulation's judg
 
 Others are right, and state a doubt where the judge sees no fault. In 18046692 a takeover outlasted the judge's time for it. 19031923 was not read.
 
-In harsh seed 19042652 a call was answered and ended in the steps after an outage of 40 s. Our BYE left ahead of the 200 and got 481, so the caller stayed for 5 s, without audio. It was billed nothing, with no doubt. Why the BYE did not wait for the ACK is not traced.
+Each new batch of seeds has still found a bill outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All are mended. The next 29,000 had none, but harsh 21012982 and 21024214 were 3.2 and 1.3 s shorter than could be known, within their doubts. They were not read. A fault's date still bounds the end of a silent leg that hangs up in it.
 
-Each new batch of seeds has still found a bill outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All but that one are mended. The next 29,000 had none, but harsh 21012982 and 21024214 were 3.2 and 1.3 s shorter than could be known, within their doubts. They were not read. A fault's date still bounds the end of a silent leg that hangs up in it.
-
-**Tests.** `internal/call/liveness/rules_test.go`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.
+**Tests.** `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -207,5 +208,19 @@ func TestCalleeIsNotRungForACallerWhoseConnectionLeftWithAFixedAddress(t *testin
 		w.feed(w.calls()[0], call.Moved{IP: drained.IP, Planned: true})
 		w.wait(time.Second)
 		expect(w, "the callee", b.State, calltest.Down)
+	})
+}
+
+func TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared(t *testing.T) {
+	scripted(t, func(w *world) {
+		a := w.phone("100").Dial("101")
+		b := w.rings(w.phone("101"))
+		w.delayed = func(data []byte) bool { return bytes.HasPrefix(data, []byte("SIP/2.0 200")) }
+		b.Answer()
+		w.wait(4 * latency)
+		w.feed(w.calls()[0], call.Resumed{Since: w.now}) // Its ACK may have been lost, so the BYE does not wait for it.
+		b.HangUp()
+		w.wait(3 * time.Second)
+		expect(w, "the caller's state", a.State, calltest.Down)
 	})
 }

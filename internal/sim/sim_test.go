@@ -170,6 +170,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
+		"a BYE overtook the 200 of a caller, who then stayed in the call":          {19042652},
 		"a 202 was lost with the phone's server, and the transfer made 42 s later": {778000267},
 		"a callee's first 200 was dropped between owners":                          {22031421},
 		"an heir died before it had saved whom it heard after a long outage":       {22012722, 22019936},

@@ -32,6 +32,8 @@ type request struct {
 	// held says that a digit has found no connection. It waits for a new one until heldUntil.
 	held      bool
 	heldUntil time.Time
+	// early says that it left before the ACK of the caller's 200, which it may therefore have overtaken.
+	early bool
 }
 
 // Add queues a request.
@@ -112,6 +114,7 @@ func (q *Queue) settle(s Side) {
 	} else {
 		r.Seq = s.Next()
 	}
+	r.early = s.In.first() && s.In.Accepted()
 	if r.Method == sipgo.INFO && !r.probes(s.Leg) {
 		r.Digit = &digit{Flow: s.Path.Flow, At: s.Now}
 		s.Note(Requested)
@@ -180,6 +183,12 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.Life.Cleared()
 	case r.Method == sipgo.BYE:
 		s.Life.Disowned(s.Now)
+		if r.early && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists {
+			// The 200 may yet begin its dialog. So that is repeated, and another BYE follows the ACK.
+			if s.NeedsBye = true; s.In.first() {
+				s.In.AckInDoubt = false
+			}
+		}
 	}
 }
 

@@ -238,6 +238,12 @@ components:
           type:
             - array
             - "null"
+        former_mailboxes:
+          items:
+            $ref: "#/components/schemas/FormerMailbox"
+          type:
+            - array
+            - "null"
         former_tenants:
           additionalProperties:
             format: date-time
@@ -261,6 +267,25 @@ components:
           type:
             - array
             - "null"
+      type: object
+    FormerMailbox:
+      additionalProperties: false
+      properties:
+        closed:
+          format: int32
+          minimum: 0
+          type: integer
+        extension:
+          type: string
+        resets:
+          format: int32
+          minimum: 0
+          type: integer
+        tenant:
+          type: string
+      required:
+        - tenant
+        - extension
       type: object
     Forward:
       additionalProperties: false
@@ -2019,6 +2044,9 @@ components:
         extension:
           description: That of its mailbox.
           type: string
+        former:
+          description: Its mailbox was closed, so only an operator sees it.
+          type: boolean
         from:
           type: string
         from_name:

@@ -13,6 +13,9 @@ func init() {
 			if m.Heard {
 				state = "saved"
 			}
+			if m.Former {
+				state = "former"
+			}
 			return []any{m.ID, m.Tenant, m.Extension, m.From, m.At.Format(time.RFC3339), (time.Duration(m.LengthMS) * time.Millisecond).Round(time.Second), state}
 		})
 }

@@ -304,3 +304,19 @@ func TestAnotherTenantsMailboxLearnsOnlyThePublicNumber(t *testing.T) {
 		near(w, "its length there", seen.BillableMS, w.recordOf(a).EndedAt.Sub(*seen.AnsweredAt))
 	})
 }
+
+func TestACallInAClosedMailboxDoesNotGoOnInTheNextOne(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(withMailboxes)
+		desk := w.phone("101")
+		a := w.logIn(desk)
+		w.provision(func(f *directory.File) {
+			withMenus(f)
+			withMailboxes(&f.Tenants[0])
+			f.FormerMailboxes = []directory.FormerMailbox{{Tenant: "acme", Extension: "101", Closed: 1}}
+		})
+		w.leaveMessages("101", 1)
+		w.choose(a, "mailbox_menu", "1", "failure")
+		w.choose(w.logIn(desk), "mailbox_menu", "4", "new_pin")
+	})
+}

@@ -208,3 +208,14 @@ func TestAMemberThatHearsNoOtherDoesNotTakeItsFilesForLost(t *testing.T) {
 		t.Error("it may vote")
 	}
 }
+
+func TestAClosedMailboxesMessageIsNotMailedToTheNextHolder(t *testing.T) {
+	s := newSite(t, func(_ context.Context, to string, _ mailbox.Message, _ []byte) error {
+		t.Errorf("%s gets a mail", to)
+		return nil
+	})
+	c := s.call("acme").speak()
+	s.provision(directory.File{FormerMailboxes: []directory.FormerMailbox{{Tenant: "acme", Extension: "101", Closed: 1}}}, 0)
+	c.confirm().heard()
+	s.await("the mail is dropped", func() bool { return len(s.notes(mailbox.MailPrefix)) == 0 })
+}

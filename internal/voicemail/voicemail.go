@@ -137,8 +137,16 @@ func (m Mailboxes) ResetPIN(ctx context.Context, box mailbox.Box) error {
 	return err
 }
 
-// Empty deletes a mailbox's messages, its greeting and a PIN that was set by phone.
+// Empty deletes a mailbox's messages, its greeting and a PIN that was set by phone, and those of the closed ones before it.
 func (m Mailboxes) Empty(ctx context.Context, box mailbox.Box) error {
+	for ; ; box.Earlier-- {
+		if err := m.empty(ctx, box); err != nil || box.Earlier == 0 {
+			return err
+		}
+	}
+}
+
+func (m Mailboxes) empty(ctx context.Context, box mailbox.Box) error {
 	for {
 		page, err := m.Find(ctx, notes.Query{Prefix: box.Messages(), Limit: batchSize})
 		if err != nil {

@@ -45,7 +45,8 @@ func (l *login) next(w script.World, s *Session, last script.Outcome) []script.V
 	keys := strings.TrimSuffix(last.Keys, "#")
 	switch {
 	case last.Of == script.Asks:
-		verdict, txn := s.box(w).Read(last.Page).Guess(l.PIN, settings.PIN, w.Now.UTC())
+		box := s.box(w)
+		verdict, txn := box.Read(last.Page).Guess(l.PIN, box.ProvisionedAs(w.Directory, settings.PIN), w.Now.UTC())
 		l.Verdict = verdict
 		return []script.Verb{script.Commit(txn)}
 	case last.Of == script.Commits:

@@ -35,5 +35,6 @@ func (r *rekeying) next(w script.World, s *Session, last script.Outcome) []scrip
 	case r.First == "" || keys != r.First:
 		return s.home(w, spoken.PINUnchanged)
 	}
-	return []script.Verb{script.Commit(s.box(w).SetPIN(r.First, settings.PIN))}
+	box := s.box(w)
+	return []script.Verb{script.Commit(box.SetPIN(r.First, box.ProvisionedAs(w.Directory, settings.PIN)))}
 }

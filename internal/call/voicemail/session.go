@@ -26,6 +26,8 @@ type Session struct {
 	// News is said before the main menu, and Tries counts the times that this has had no valid key.
 	News  media.Sounds `cbor:"5,keyasint,omitempty"`
 	Tries int          `cbor:"6,keyasint,omitempty"`
+	// Earlier is that of the mailbox that the login opened.
+	Earlier uint32 `cbor:"8,keyasint,omitempty"`
 }
 
 // NewSession opens an extension's mailbox, or asks for the extension if that is empty.
@@ -38,6 +40,8 @@ func (s *Session) Next(w script.World, last script.Outcome) []script.Verb {
 	switch {
 	case last.Of == script.Starts:
 		return append([]script.Verb{script.Answer()}, s.Login.ask(w, s, "")...)
+	case s.Login == nil && s.Earlier != s.box(w).Earlier:
+		return leave(spoken.Failure)
 	case s.Greeting != nil:
 		return s.Greeting.next(w, s, last)
 	case last.Failed():
@@ -83,7 +87,7 @@ func (s *Session) box(w script.World) mailbox.Box {
 
 // home leaves the present part for the main menu.
 func (s *Session) home(w script.World, news media.Sounds) []script.Verb {
-	*s = Session{Extension: s.Extension, News: news}
+	*s = Session{Extension: s.Extension, News: news, Earlier: s.box(w).Earlier}
 	return []script.Verb{read(s.box(w).Query())}
 }
 

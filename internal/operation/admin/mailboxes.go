@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"net/http"
-	"strings"
 
 	"github.com/zaf/g711"
 
@@ -22,7 +21,7 @@ type MailboxName struct {
 	Extension string `path:"extension"`
 }
 
-// mailbox also finds one that is no longer provisioned, for as long as it holds anything.
+// mailbox also finds an extension whose mailbox was closed, so that what that holds can be deleted. It shows none of it.
 func (s *voicemailAPI) mailbox(ctx context.Context, in MailboxName) (state mailbox.State, dir *directory.Snapshot, err error) {
 	if _, err := scope(ctx, in.Tenant); err != nil {
 		return state, nil, err
@@ -33,12 +32,12 @@ func (s *voicemailAPI) mailbox(ctx context.Context, in MailboxName) (state mailb
 	if err := requireTenant(dir, in.Tenant); err != nil {
 		return state, nil, err
 	}
-	if !strings.Contains(in.Extension, "/") {
+	if mailbox.Fits(in.Extension) {
 		if state, err = s.State(ctx, mailbox.Of(dir, in.Tenant, in.Extension)); err != nil {
 			return state, nil, err
 		}
 	}
-	if _, provisioned := dir.Mailbox(in.Tenant, in.Extension); !provisioned && state == (mailbox.State{Box: state.Box}) {
+	if _, provisioned := dir.Mailbox(in.Tenant, in.Extension); !provisioned && state.Box.Earlier == 0 && state == (mailbox.State{Box: state.Box}) {
 		return state, nil, refuse(http.StatusNotFound, "%s has no mailbox %.40q", in.Tenant, in.Extension)
 	}
 	return state, dir, nil
@@ -66,7 +65,7 @@ func (s *voicemailAPI) getMailbox(ctx context.Context, in *MailboxName) (api.Mai
 	if state.Greeting != nil {
 		shown.GreetingMS = state.Greeting.Length().Milliseconds()
 	}
-	if until := state.LockedUntil(settings.PIN); until.After(clock.Now()) {
+	if until := state.LockedUntil(state.Box.ProvisionedAs(dir, settings.PIN)); until.After(clock.Now()) {
 		shown.LockedUntil = new(until.UTC())
 	}
 	shown.UsedBytes, err = s.Used(ctx, state.Box.Tenant)
@@ -93,6 +92,9 @@ func (s *voicemailAPI) putGreeting(ctx context.Context, in *greetingInput) (*non
 	state, dir, err := s.mailbox(ctx, in.MailboxName)
 	if err != nil {
 		return nil, err
+	}
+	if _, provisioned := dir.Mailbox(in.Tenant, in.Extension); !provisioned {
+		return nil, refuse(http.StatusNotFound, "%s has no mailbox %.40q", in.Tenant, in.Extension)
 	}
 	samples, err := wav.Decode(in.RawBody, longestGreeting)
 	if err != nil {

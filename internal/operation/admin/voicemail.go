@@ -81,10 +81,17 @@ func voicemailRefusal(err error) error {
 	return err
 }
 
-func shownMessage(m mailbox.Message) api.VoiceMessage {
+// mayHave keeps a closed mailbox's messages from a tenant's token.
+func mayHave(ctx context.Context, dir *directory.Snapshot, box mailbox.Box) bool {
+	bound := grantOf(ctx).Tenant
+	return !box.Tenant.Deleted(dir) && (bound == "" || bound == box.Tenant.Name && !box.Closed(dir))
+}
+
+func (s *voicemailAPI) shown(m mailbox.Message) api.VoiceMessage {
 	return api.VoiceMessage{
 		ID: m.File.ID.String(), Tenant: m.Box.Tenant.Name, Extension: m.Box.Extension, Call: m.File.ID.Call, From: m.From, FromName: m.FromName,
 		At: m.At.UTC(), LengthMS: m.File.Length().Milliseconds(), Heard: m.Folder == mailbox.Saved,
+		Former: m.Box.Closed(s.provisioning.Provisioning.Current()),
 	}
 }
 
@@ -127,8 +134,8 @@ func (s *voicemailAPI) listMessages(ctx context.Context, in *messagesInput) (api
 		query.Limit = min(in.Limit-len(page.Items), mostAtOnce)
 		found, err = s.Find(ctx, query)
 		for _, m := range mailbox.ReadMessages(found) {
-			if !m.Box.Tenant.Deleted(dir) {
-				page.Items = append(page.Items, shownMessage(m))
+			if mayHave(ctx, dir, m.Box) {
+				page.Items = append(page.Items, s.shown(m))
 			}
 		}
 		if query.From, page.Next = found.Next, cursorAfter(found.Next); found.Next == "" {
@@ -153,7 +160,7 @@ func (s *voicemailAPI) message(ctx context.Context, in MessageID) (m mailbox.Mes
 	if m, err = s.Message(ctx, id); err != nil {
 		return m, voicemailRefusal(err)
 	}
-	if bound := grantOf(ctx).Tenant; m.Box.Tenant.Deleted(dir) || bound != "" && bound != m.Box.Tenant.Name {
+	if !mayHave(ctx, dir, m.Box) {
 		return mailbox.Message{}, errNoMessage
 	}
 	return m, nil
@@ -161,7 +168,7 @@ func (s *voicemailAPI) message(ctx context.Context, in MessageID) (m mailbox.Mes
 
 func (s *voicemailAPI) getMessage(ctx context.Context, in *MessageID) (api.VoiceMessage, error) {
 	m, err := s.message(ctx, *in)
-	return shownMessage(m), err
+	return s.shown(m), err
 }
 
 type markInput struct {
@@ -181,7 +188,7 @@ func (s *voicemailAPI) markMessage(ctx context.Context, in *markInput) (api.Voic
 	if err == nil {
 		m, err = s.Move(ctx, m, folder)
 	}
-	return shownMessage(m), voicemailRefusal(err)
+	return s.shown(m), voicemailRefusal(err)
 }
 
 func (s *voicemailAPI) deleteMessage(ctx context.Context, in *MessageID) (api.VoiceMessage, error) {
@@ -189,7 +196,7 @@ func (s *voicemailAPI) deleteMessage(ctx context.Context, in *MessageID) (api.Vo
 	if err == nil {
 		err = s.Delete(ctx, m)
 	}
-	return shownMessage(m), err
+	return s.shown(m), err
 }
 
 type wavOutput struct {

@@ -121,6 +121,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		e.prune()
 	}
 	e.indexDomains()
+	e.countMailboxChanges(change.File.FormerMailboxes)
 	finished := !change.Restored || !change.Unfinished
 	if finished {
 		e.dropUnusedSounds()

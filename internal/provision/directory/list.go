@@ -161,7 +161,7 @@ func (s *Snapshot) exportTenants(complete bool) iter.Seq[Tenant] {
 func (s *Snapshot) exportRest(complete bool) File {
 	file := File{Trunks: collect[Trunk](s, KindTrunk, ""), Routes: collect[Route](s, KindRoute, ""), Emergency: collect[Emergency](s, KindEmergency, "")}
 	if complete {
-		file.FormerTenants = s.formerTenants()
+		file.FormerTenants, file.FormerMailboxes = s.formerTenants(), s.formerMailboxes()
 	} else {
 		for i := range file.Trunks {
 			file.Trunks[i].Password = ""

@@ -19,6 +19,8 @@ type File struct {
 	Audio map[string]string `yaml:"audio,omitempty" json:"audio,omitempty"`
 	// FormerTenants says when a tenant of each name was last deleted. A later one of that name sees no call from before.
 	FormerTenants map[string]time.Time `yaml:"former_tenants,omitempty" json:"former_tenants,omitempty"`
+	// FormerMailboxes tells each mailbox and PIN from earlier ones at its extension.
+	FormerMailboxes []FormerMailbox `yaml:"former_mailboxes,omitempty" json:"former_mailboxes,omitempty" level:"2"`
 }
 
 // Destination is an extension of the tenant ("100"), a mailbox ("voicemail:100"), a number to dial as the tenant would
@@ -175,6 +177,8 @@ type Directory interface {
 	Group(tenant, extension string) (Group, bool)
 	Menu(tenant, extension string) (Menu, bool)
 	Mailbox(tenant, extension string) (Voicemail, bool)
+	// MailboxChanges returns the counts of the extension's FormerMailbox.
+	MailboxChanges(tenant, extension string) (closed, resets uint32)
 	Parking(tenant string) (Parking, bool)
 	// Named returns what has an extension. A parking slot is in Parking alone.
 	Named(tenant, extension string) (Ref, bool)

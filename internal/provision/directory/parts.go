@@ -49,6 +49,13 @@ func (c *cutter) add(f File) {
 	if f.FormerTenants != nil {
 		c.part.FormerTenants = f.FormerTenants
 	}
+	for _, former := range f.FormerMailboxes {
+		if c.size >= c.limit {
+			c.cut(false)
+		}
+		c.size += len(asJSON(former))
+		c.part.FormerMailboxes = append(c.part.FormerMailboxes, former)
+	}
 	f.each(func(t item) {
 		if c.size >= c.limit {
 			c.cut(false)

@@ -33,6 +33,8 @@ const (
 	kindDeleted      Kind = 'x' // When a tenant of that name was last deleted.
 	kindMailbox      Kind = 'v' // Only in references. It is stored in its phone or group.
 	kindAudio        Kind = 'a' // Its "tenant" is the music's name, and its name the number of a part.
+
+	kindFormerMailbox Kind = 'y' // A FormerMailbox.
 )
 
 var kindNames = map[Kind]string{

@@ -32,7 +32,7 @@ func WriteYAML(out io.Writer, file directory.File) error {
 		writeList(w, "phones", phones)
 		writeList(w, "numbers", numbers)
 	}
-	if file.Tenants = nil; len(file.Trunks)+len(file.Audio)+len(file.FormerTenants) > 0 { // Routes need trunks.
+	if file.Tenants = nil; len(file.Trunks)+len(file.Audio)+len(file.FormerTenants)+len(file.FormerMailboxes) > 0 { // Routes need trunks.
 		w.write("", file)
 	}
 	return errors.Join(w.err, w.out.Flush())

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,18 @@ func TestAnExportKeepsWhenTenantsWereDeleted(t *testing.T) {
 	}
 	again, err := YAML(saved(t, "again.yaml", exported.String()))
 	if err != nil || !again.Change.File.FormerTenants["007"].Equal(at) {
+		t.Errorf("%v from %s", err, &exported)
+	}
+}
+
+func TestAnExportKeepsFormerMailboxes(t *testing.T) {
+	former := []directory.FormerMailbox{{Tenant: "007", Extension: "0100", Closed: 2, Resets: 1}}
+	var exported strings.Builder
+	if err := WriteYAML(&exported, directory.File{FormerMailboxes: former}); err != nil {
+		t.Fatal(err)
+	}
+	again, err := YAML(saved(t, "again.yaml", exported.String()))
+	if err != nil || !slices.Equal(again.Change.File.FormerMailboxes, former) {
 		t.Errorf("%v from %s", err, &exported)
 	}
 }

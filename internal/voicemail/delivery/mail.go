@@ -116,7 +116,7 @@ func (m *mailer) addressee(ctx context.Context, mail mailbox.Mail) (mailbox.Mess
 		return message, "", err
 	}
 	dir, err := m.Latest(ctx)
-	if err != nil || message.Box.Tenant.Deleted(dir) {
+	if err != nil || message.Box.Tenant.Deleted(dir) || message.Box.Closed(dir) {
 		return message, "", err
 	}
 	box, _ := dir.Mailbox(message.Box.Tenant.Name, message.Box.Extension)

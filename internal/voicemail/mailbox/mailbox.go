@@ -7,6 +7,7 @@
 package mailbox
 
 import (
+	"strconv"
 	"strings"
 
 	"stayline/internal/base/codec"
@@ -38,21 +39,53 @@ const LampPrefix = "lamp/"
 type Box struct {
 	Tenant    notes.Tenant `cbor:"1,keyasint" level:"2"`
 	Extension string       `cbor:"2,keyasint" level:"2"`
+	// Earlier is how many mailboxes at the extension were closed before this one.
+	Earlier uint32 `cbor:"3,keyasint,omitempty" level:"2"`
 }
 
-// Of returns the mailbox at an extension of a present tenant.
-func Of(dir notes.Directory, tenant, extension string) Box {
-	return Box{notes.TenantOf(dir, tenant), extension}
+// Directory is the part of the provisioning that knows former mailboxes.
+type Directory interface {
+	notes.Directory
+	MailboxChanges(tenant, extension string) (closed, resets uint32)
 }
 
-func (b Box) key(part string) string { return b.Tenant.Key(boxesPrefix + b.Extension + "/" + part) }
+// Of returns the present mailbox at an extension of a present tenant.
+func Of(dir Directory, tenant, extension string) Box {
+	closed, _ := dir.MailboxChanges(tenant, extension)
+	return Box{notes.TenantOf(dir, tenant), extension, closed}
+}
+
+// Closed reports whether the mailbox was taken from its phone or group. A directory that is behind says no.
+func (b Box) Closed(dir Directory) bool {
+	return Of(dir, b.Tenant.Name, b.Extension).Earlier > b.Earlier
+}
+
+// countMark stands between a name and its count. No extension or PIN holds it.
+const countMark = "~"
+
+// Fits reports whether a text can stand for an extension in a key.
+func Fits(extension string) bool { return !strings.ContainsAny(extension, "/"+countMark) }
+
+// counted tells a name from its earlier uses.
+func counted(name string, earlier uint32) string {
+	if earlier == 0 {
+		return name
+	}
+	return name + countMark + strconv.FormatUint(uint64(earlier), 10)
+}
+
+func (b Box) name() string { return counted(b.Extension, b.Earlier) }
+
+func (b Box) key(part string) string { return b.Tenant.Key(boxesPrefix + b.name() + "/" + part) }
 
 // BoxOf returns the mailbox that a note of a mailbox, of a message or under LampPrefix belongs to.
 func BoxOf(key string) (Box, bool) {
 	tenant, rest, ok := notes.ParseKey(strings.TrimPrefix(key, LampPrefix))
 	kind, rest, _ := strings.Cut(rest, "/")
-	extension, _, _ := strings.Cut(rest, "/")
-	return Box{tenant, extension}, ok && (kind+"/" == boxesPrefix || kind+"/" == messagesPart)
+	name, _, _ := strings.Cut(rest, "/")
+	extension, count, _ := strings.Cut(name, countMark)
+	earlier, _ := strconv.ParseUint(count, 10, 32) // The first mailbox has no count.
+	return Box{tenant, extension, uint32(earlier)}, ok && (kind+"/" == boxesPrefix || kind+"/" == messagesPart)
 }
 
 // State is a mailbox as it was read, but for its messages. It is small enough for a call to keep.

@@ -123,8 +123,9 @@ func TestAQuotaOrAnUnavailableStoreRefusesOnlyNewDrafts(t *testing.T) {
 
 func TestGuessesAreLimitedAcrossCalls(t *testing.T) {
 	b, now := newBook(t), start.Add(123456789)
+	var resets uint32
 	guess := func(pin, provisioned string) mailbox.Verdict {
-		verdict, txn := b.state().Guess(pin, provisioned, now)
+		verdict, txn := b.state().Guess(pin, mailbox.Provisioned{PIN: provisioned, Resets: resets}, now)
 		if !b.do(txn) {
 			t.Fatal("a guess on a fresh state fails")
 		}
@@ -136,8 +137,8 @@ func TestGuessesAreLimitedAcrossCalls(t *testing.T) {
 		}
 	}
 	want("nothing, without a PIN", guess("", ""), mailbox.Wrong)
-	_, first := b.state().Guess("0000", "4711", now)
-	if _, second := b.state().Guess("4711", "4711", now); !b.do(first) || b.do(second) {
+	_, first := b.state().Guess("0000", mailbox.Provisioned{PIN: "4711"}, now)
+	if _, second := b.state().Guess("4711", mailbox.Provisioned{PIN: "4711"}, now); !b.do(first) || b.do(second) {
 		t.Error("two calls guess on one count")
 	}
 	for range mailbox.MaxGuesses - 1 {
@@ -149,8 +150,11 @@ func TestGuessesAreLimitedAcrossCalls(t *testing.T) {
 	now = now.Add(6 * time.Minute)
 	want("the right PIN in the second lock", guess("4711", "4711"), mailbox.Locked)
 	want("a newly provisioned PIN", guess("1234", "1234"), mailbox.Right)
-	b.do(box.SetPIN("9999", "1234"))
+	b.do(box.SetPIN("9999", mailbox.Provisioned{PIN: "1234"}))
 	want("the replaced PIN", guess("1234", "1234"), mailbox.Wrong)
 	want("the PIN set by phone", guess("9999", "1234"), mailbox.Right)
 	want("that PIN after a reset", guess("9999", "5678"), mailbox.Wrong)
+	resets = 2
+	want("that PIN once the former one is provisioned again", guess("9999", "1234"), mailbox.Wrong)
+	want("the one that is provisioned again", guess("1234", "1234"), mailbox.Right)
 }

@@ -31,7 +31,7 @@ type Message struct {
 func TenantsMessages(tenant notes.Tenant) string { return tenant.Key(messagesPart) }
 
 // Messages is the prefix of the keys of a mailbox's messages, which sort from the oldest.
-func (b Box) Messages() string { return TenantsMessages(b.Tenant) + b.Extension + "/" }
+func (b Box) Messages() string { return TenantsMessages(b.Tenant) + b.name() + "/" }
 
 // Key stays the same for the message's life.
 func (m Message) Key() string {

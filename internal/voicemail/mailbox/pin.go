@@ -16,10 +16,23 @@ const (
 	longestLock = 24 * time.Hour
 )
 
+// Provisioned is the PIN that the directory has for a mailbox.
+type Provisioned struct {
+	PIN string
+	// Resets tells it from an earlier one with the same digits.
+	Resets uint32
+}
+
+// ProvisionedAs returns what the mailbox's present PIN in the directory stands for.
+func (b Box) ProvisionedAs(dir Directory, pin string) Provisioned {
+	_, resets := dir.MailboxChanges(b.Tenant.Name, b.Extension)
+	return Provisioned{pin, resets}
+}
+
 // PIN is one that was set by phone.
 type PIN struct {
 	Hash []byte `cbor:"1,keyasint"`
-	// Over is the hash of the provisioned PIN that it replaced. It lapses once that changes, which is how an operator resets it.
+	// Over is the hash of the provisioned PIN that it replaced. It lapses for good once that changes, which is how an operator resets it.
 	Over []byte `cbor:"2,keyasint"`
 }
 
@@ -46,12 +59,14 @@ func (b Box) hash(pin string) []byte {
 	return sum[:sha256.Size/2]
 }
 
+func (b Box) over(p Provisioned) []byte { return b.hash(counted(p.PIN, p.Resets)) }
+
 // current reports whether something that was stored over a provisioned PIN still counts.
-func (b Box) current(over []byte, provisioned string) bool {
-	return subtle.ConstantTimeCompare(over, b.hash(provisioned)) == 1
+func (b Box) current(over []byte, provisioned Provisioned) bool {
+	return subtle.ConstantTimeCompare(over, b.over(provisioned)) == 1
 }
 
-func (s State) wrong(provisioned string) int {
+func (s State) wrong(provisioned Provisioned) int {
 	if s.Guesses == nil || !s.Box.current(s.Guesses.Over, provisioned) {
 		return 0
 	}
@@ -59,7 +74,7 @@ func (s State) wrong(provisioned string) int {
 }
 
 // LockedUntil returns when the mailbox takes a guess again, which may be past.
-func (s State) LockedUntil(provisioned string) time.Time {
+func (s State) LockedUntil(provisioned Provisioned) time.Time {
 	beyond := s.wrong(provisioned) - MaxGuesses
 	if beyond < 0 {
 		return time.Time{}
@@ -69,12 +84,12 @@ func (s State) LockedUntil(provisioned string) time.Time {
 
 // Guess checks a PIN. The caller may learn the verdict only once the transaction is done. If it fails, another call has
 // guessed meanwhile: read the state again, and repeat. No guess is right for a mailbox without a PIN.
-func (s State) Guess(entered, provisioned string, now time.Time) (verdict Verdict, txn notes.Txn) {
-	want := s.Box.hash(provisioned)
+func (s State) Guess(entered string, provisioned Provisioned, now time.Time) (verdict Verdict, txn notes.Txn) {
+	want := s.Box.hash(provisioned.PIN)
 	if s.PIN != nil && s.Box.current(s.PIN.Over, provisioned) {
 		want = s.PIN.Hash
 	}
-	next := &Guesses{s.wrong(provisioned) + 1, now, s.Box.hash(provisioned)}
+	next := &Guesses{s.wrong(provisioned) + 1, now, s.Box.over(provisioned)}
 	switch {
 	case now.Before(s.LockedUntil(provisioned)):
 		verdict, next = Locked, s.Guesses
@@ -86,8 +101,8 @@ func (s State) Guess(entered, provisioned string, now time.Time) (verdict Verdic
 }
 
 // SetPIN replaces the provisioned PIN, for as long as that stays the same.
-func (b Box) SetPIN(pin, provisioned string) notes.Txn {
-	return notes.Txn{Put: []notes.Note{{Key: b.key(pinPart), Value: encode(&PIN{b.hash(pin), b.hash(provisioned)})}}}
+func (b Box) SetPIN(pin string, provisioned Provisioned) notes.Txn {
+	return notes.Txn{Put: []notes.Note{{Key: b.key(pinPart), Value: encode(&PIN{b.hash(pin), b.over(provisioned)})}}}
 }
 
 // ResetPIN goes back to the provisioned PIN, and unlocks the mailbox.

@@ -17,6 +17,7 @@ type VoiceMessage struct {
 	At        time.Time    `json:"at"`
 	LengthMS  int64        `json:"length_ms"`
 	Heard     bool         `json:"heard" doc:"False for a new message, and true for a saved one."`
+	Former    bool         `json:"former,omitempty" doc:"Its mailbox was closed, so only an operator sees it."`
 }
 
 // Mark changes a message.

@@ -10,7 +10,7 @@ import (
 func TestAVisitPlaysEachMessageOnceWhereverTheSavedOnesLie(t *testing.T) {
 	scripted(t, func(w *world) {
 		w.withMenus(withMailboxes)
-		w.leaveMessages("101", 4)
+		w.leaveMessages(4)
 		all := mailbox.ReadMessages(w.books.read(notes.Query{Prefix: w.mailbox("101").Box.Messages(), Limit: 4}))
 		w.books.transact(new(all[1].Move(mailbox.Saved)))
 		a := w.logIn(w.phone("101"))

@@ -54,10 +54,10 @@ func (w *world) speak(c *calltest.Call) {
 	w.failf("the recording goes on")
 }
 
-// leaveMessages puts some in a mailbox, without a call.
-func (w *world) leaveMessages(extension string, n int) {
+// leaveMessages puts some in the mailbox of 101, without a call.
+func (w *world) leaveMessages(n int) {
 	for i := range n {
-		draft := mailbox.Draft{Box: w.mailbox(extension).Box, ID: sounds.ID{Call: "earlier", Take: uint32(i)}, At: w.now.Add(time.Duration(i-n) * time.Second), From: "100"}
+		draft := mailbox.Draft{Box: w.mailbox("101").Box, ID: sounds.ID{Call: "earlier", Take: uint32(i)}, At: w.now.Add(time.Duration(i-n) * time.Second), From: "100"}
 		w.books.transact(new(draft.Begin(n, 1e9)))
 		w.books.transact(new(draft.Deliver(sounds.File{ID: draft.ID, Samples: 8000})))
 	}
@@ -112,7 +112,7 @@ var mailboxes = map[string]func(*world){
 	},
 	"listening to messages": func(w *world) {
 		w.withMenus(withMailboxes)
-		w.leaveMessages("101", 3)
+		w.leaveMessages(3)
 		a := w.phone("103").Dial("*98")
 		w.choose(a, "enter_mailbox", "101#", "enter_pin")
 		w.choose(a, "enter_pin", "4711#", "you_have three new_messages")
@@ -169,7 +169,7 @@ func TestNoMessageIsConfirmedThatMayNotBeWhole(t *testing.T) {
 		want           string
 		drafts         int
 	}{
-		{before: func(w *world) { w.leaveMessages("101", 3) }, want: "mailbox_full"},
+		{before: func(w *world) { w.leaveMessages(3) }, want: "mailbox_full"},
 		{before: func(w *world) { w.books.notes[sounds.UnavailableKey] = []byte{1} }, want: "failure"},
 		{during: func(w *world) { w.books.full = true }, want: "message_not_saved", drafts: 1},
 		{during: func(w *world) { w.books.hung = true }, want: "message_not_saved", drafts: 1},
@@ -315,7 +315,7 @@ func TestACallInAClosedMailboxDoesNotGoOnInTheNextOne(t *testing.T) {
 			withMailboxes(&f.Tenants[0])
 			f.FormerMailboxes = []directory.FormerMailbox{{Tenant: "acme", Extension: "101", Closed: 1}}
 		})
-		w.leaveMessages("101", 1)
+		w.leaveMessages(1)
 		w.choose(a, "mailbox_menu", "1", "failure")
 		w.choose(w.logIn(desk), "mailbox_menu", "4", "new_pin")
 	})

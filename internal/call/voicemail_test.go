@@ -37,7 +37,7 @@ func (w *world) drafts() int {
 
 func (w *world) taped(c *calltest.Call) bool {
 	spec, _ := w.anchorOf(c)
-	return spec.Tap.File != "" && spec.Tap.Until == 0
+	return spec.Tap.File != "" && spec.Tap.Until == 0 && spec.Prompt.Number == 0
 }
 
 // speak waits for the beep, and ends the recording with #.
@@ -189,6 +189,19 @@ func TestNoMessageIsConfirmedThatMayNotBeWhole(t *testing.T) {
 			expect(w, "the drafts", w.drafts(), c.drafts)
 		})
 	}
+}
+
+// The step after the beep waits for a save, which an election or an outage holds up while the caller speaks.
+func TestTheTapIsOrderedWithTheBeepAndKept(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(withMailboxes)
+		a := w.phone("100").Dial("101")
+		w.told(a, "beep")
+		beeping, _ := w.anchorOf(a)
+		w.await("the recording", func() bool { return w.taped(a) })
+		recording, _ := w.anchorOf(a)
+		expect(w, "the tap during the beep", beeping.Tap, recording.Tap)
+	})
 }
 
 func TestAMessageEndsAtItsLimitOrAfterALongSilence(t *testing.T) {

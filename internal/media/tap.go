@@ -7,8 +7,9 @@ import (
 	"stayline/internal/base/ident"
 )
 
-// Tap records what the end sends. To finish, the call sets Until and keeps the anchor, even after a hang-up, until a
-// report is Done. An anchor that is closed or loses its Tap before that still stores what it has, and tells nobody.
+// Tap records what the end sends while no Prompt plays. To finish, the call sets Until and keeps the anchor, even after a
+// hang-up, until a report is Done. An anchor that is closed or loses its Tap before that still stores what it has,
+// and tells nobody.
 type Tap struct {
 	// File names the recording, and is the same at every holder. The call makes it from its id. Empty records nothing.
 	File   string `cbor:"1,keyasint,omitempty"`

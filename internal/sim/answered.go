@@ -219,7 +219,8 @@ func (s *stage) messages() []mailbox.Message {
 // tapped reports whether an anchor is recording the visitor.
 func (v *visitor) tapped() bool {
 	a := v.world.routes[v.anchor.Addr()].forwarding(v.anchor)
-	return a != nil && a.take != nil && a.Tap.Until == 0 && !slices.Contains(v.world.faults.unhearing, v.world.routes[v.anchor.Addr()].node)
+	return a != nil && a.take != nil && a.Tap.Until == 0 && !a.prompting(v.world.now) &&
+		!slices.Contains(v.world.faults.unhearing, v.world.routes[v.anchor.Addr()].node)
 }
 
 // speak returns for how long the cluster has listened.

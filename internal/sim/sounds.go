@@ -108,7 +108,7 @@ func (r *relay) attend(a *anchor, sending bool) bool {
 		a.news = a.listener.Hear(w.nextPacket(source, media.TypePCMU, false, 0), false, w.now) || a.news
 	}
 	if a.take != nil {
-		r.record(a, sending)
+		r.record(a, sending && !a.prompting(w.now))
 	}
 	return a.news || a.repeatAt != 0 && w.now >= a.repeatAt && r.complete(a, &media.Report{})
 }

@@ -36,19 +36,19 @@ func ChunkOf(c media.Chunk) Chunk { return Chunk{c.Epoch, c.Holder, c.Offset, c.
 func (c Chunk) Fits() bool { return c.Offset >= 0 && c.Offset <= MaxSamples-int64(len(c.Audio)) }
 
 // Join lays a recording's chunks, which may come in any order and more than once, into one run of samples.
-// Where they overlap, a later owner's or holder's counts.
+// That begins with the first, since a tap's time runs through the beep. Where they overlap, a later owner's or holder's counts.
 func Join(chunks []Chunk) []byte {
 	chunks = slices.DeleteFunc(slices.Clone(chunks), func(c Chunk) bool { return len(c.Audio) == 0 || !c.Fits() })
 	slices.SortFunc(chunks, func(a, b Chunk) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Holder, b.Holder), cmp.Compare(a.Offset, b.Offset))
 	})
-	length := 0
+	from, until := MaxSamples, int64(0)
 	for _, c := range chunks {
-		length = max(length, int(c.Offset)+len(c.Audio))
+		from, until = min(from, c.Offset), max(until, c.Offset+int64(len(c.Audio)))
 	}
-	audio := bytes.Repeat([]byte{silence}, length)
+	audio := bytes.Repeat([]byte{silence}, int(max(0, until-from)))
 	for _, c := range chunks {
-		copy(audio[c.Offset:], c.Audio)
+		copy(audio[c.Offset-from:], c.Audio)
 	}
 	return audio
 }

@@ -39,10 +39,19 @@ func (r *recording) report(taped *media.Taped, now time.Time) {
 	r.Lost, r.done = r.Lost || taped.Lost > mayLack, taped.Done
 }
 
+// order sets the tap, unless that is done. It goes to the anchor with the prompt before the Record, because the caller
+// speaks when that ends, and the next step may have to wait for the store.
+func (r *recording) order(w World, v *Verb) {
+	if r.Tap.File == "" {
+		r.Tap = media.Tap{File: v.File.String(), Tenant: w.Tenant, From: media.InstantOf(w.Now)}
+	}
+}
+
 func (s *Script) record(w World, v *Verb) {
 	r := &s.Recording
 	if s.Phase == fresh {
-		s.Keypad.Typed, r.Tap = "", media.Tap{File: v.File.String(), Tenant: w.Tenant, From: media.InstantOf(w.Now)}
+		s.Keypad.Typed, r.heard = "", w.Now
+		r.order(w, v)
 		s.enter(waiting, w.Now.Add(v.For))
 	}
 	if r.heard.IsZero() || w.Line.Holding {

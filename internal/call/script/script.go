@@ -181,9 +181,12 @@ func (s *Script) move(w World, p Program, v *Verb) {
 		s.answer(w, v)
 	case Plays:
 		if s.Phase == fresh {
-			s.play(w, v.Sounds, playing)
-		} else if s.played() {
+			if s.play(w, v.Sounds, playing); len(s.Verbs) > 1 && s.Verbs[1].Kind == Records {
+				s.Recording.order(w, &s.Verbs[1])
+			}
+		} else if ordered := s.Recording; s.played() {
 			s.finish(Outcome{})
+			s.Recording = ordered
 		}
 	case Gathers:
 		s.gather(w, p, v)
@@ -229,7 +232,7 @@ func (s *Script) played() bool { return s.Prompt.Number == 0 }
 func (s *Script) suspend() {
 	if s.Phase != fresh {
 		s.enter(fresh, time.Time{})
-		s.Entry = entry{}
+		s.Entry, s.Recording = entry{}, recording{}
 	}
 }
 

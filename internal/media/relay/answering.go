@@ -138,7 +138,7 @@ func (a *anchor) overhear(p packet.RTP, now time.Duration) {
 	if s.listener != nil && s.listener.Hear(p, codecs.IsKeypad(p.PayloadType()), now) {
 		a.hasNews = true
 	}
-	if codec := codecs.Of(p.PayloadType()); s.recording != nil && codec != media.NoCodec {
+	if codec := codecs.Of(p.PayloadType()); s.recording != nil && codec != media.NoCodec && !a.prompting() {
 		s.recording.Hear(p, codec)
 	}
 }

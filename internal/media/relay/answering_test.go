@@ -255,6 +255,25 @@ func TestAHungStoreHoldsUpOnlyTheRecording(t *testing.T) {
 	}
 }
 
+func TestATapBeginsWhereItsPromptEnds(t *testing.T) {
+	t.Parallel()
+	s, store := newSite(t), &shelf{opened: make(chan struct{})}
+	close(store.opened)
+	x := s.server(func(c *Config) { c.Files = store })
+	a, b := s.call(x, x, func(a, _ *media.Spec) {
+		a.Codecs.Play, a.Prompt, a.Tap = media.PCMU, promptOf(1, spoken.LeaveMessage), media.Tap{File: "f", From: media.InstantOf(time.Now())}
+	})
+	var early, late []byte
+	b.carry(b.spec.Anchor, func() []byte { early = a.speak(); return early })
+	time.Sleep(spoken.Length("leave_message"))
+	x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Played == 1 })
+	b.carry(b.spec.Anchor, func() []byte { late = a.speak(); return late })
+	eventually(t, "what was said after the prompt", func() bool { return store.has(late) })
+	if store.has(early) {
+		t.Error("it recorded during the prompt")
+	}
+}
+
 func TestAClosedAnchorStoresWhatItHas(t *testing.T) {
 	t.Parallel()
 	for _, closing := range []func(*server, netip.AddrPort){

@@ -28,3 +28,8 @@ The 126 jobs of under 30 s held only 2,000, so giving them fewer cores would sav
 |---|---|---|
 | The simulation's stories in clouds | They ran in parallel, and each added itself to one map. | They run in turn. |
 | `TestAudioThatWaitedForARPIsDropped` | It spoke just after deleting the neighbour. If the ring had not heard of that yet, the packet left at once, and the test later took it for one that had waited. That happened 31 times in 96 crowded runs. | Such a round does not count, and ten must still wait. It passed those 96 runs, and fails without the gate's rule. |
+
+## Rolls from two releases
+
+A second release doubled the tests of upgrades. One roll was then void in one of two runs of CI, since its lab ran 106 ms late and may run 100. Each roll is pinned to four cores, but the eight other tests of its package started their clusters on all of them.
+Those now run in the later stage. That they caused this lateness is inferred: the run kept no record of its cores. No limit changed.

@@ -82,9 +82,3 @@ A later CI failed on `TestAFlawThatALearnerCopiesIsMendedInBoth`, which had foun
 On a crowded host, the audit's short run failed for two records with 50 ms of `silent_ms` and no fault. A listener had missed 100 ms during both calls, so the records were right. Probably a 30 ms lease had lapsed; the nodes' logs were not kept.
 The rule allowed such silence only if the recorder itself had stalled, but one core can stall alone. It now also allows as much as one of that call's listeners missed, or any listener if nobody talks in it. Silence that nobody heard still fails it.
 A model that had not written the change agreed that the old rule was wrong, and showed that a first version let any call's gap excuse another's record. That is still so for calls without talk, for which the rule is looser than it was.
-
-## A slow write that was copied
-
-`TestASlowWriteIsCopiedOnlyIfTheLeaderIsGone` failed in 10 of about 120 runs under the race detector. The first guess was that a leader which is late with a poll loses its rank. Exempting leaders changed nothing, and was dropped.
-A log of each copy showed two causes, both in the cluster's first second. Once the lead had really moved. Twice the leader was in doubt within 50 ms of the write's start, probably through the client's first reads.
-The test now waits until one member has led for 3 s, and still allows no copy. Nobody else has read that change.

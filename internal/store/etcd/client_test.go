@@ -52,22 +52,9 @@ func TestACopyOfABatchGivesItsOutcomeAndChangesNothing(t *testing.T) {
 	}
 }
 
-// settledLeader waits out a cluster's start. In that the lead may move, and the client's slow first reads cast doubt on
-// the leader. Either has a write copied.
-func settledLeader(t *testing.T, c *storetest.Cluster, client *etcd.Client) int {
-	leader, since := 0, time.Now()
-	storetest.Eventually(t, "one member has led for 3 s", func() bool {
-		if now := c.Leader(t, client); now != leader {
-			leader, since = now, time.Now()
-		}
-		return time.Since(since) > 3*time.Second
-	})
-	return leader
-}
-
 func TestASlowWriteIsCopiedOnlyIfTheLeaderIsGone(t *testing.T) {
 	c, client := newCluster(t)
-	leader := settledLeader(t, c, client)
+	leader := c.Leader(t, client)
 	if copies, err := client.CopiesOfASlowWrite(t.Context(), 600*time.Millisecond, 1800*time.Millisecond); copies != 1 || err != nil {
 		t.Errorf("a leader that answers polls was sent %d copies: %v", copies, err)
 	}

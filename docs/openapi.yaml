@@ -1077,6 +1077,21 @@ components:
       required:
         - items
       type: object
+    PageTenantQueue:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/TenantQueue"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageTrunk:
       additionalProperties: false
       properties:
@@ -1195,6 +1210,58 @@ components:
         - tenant
         - domain
         - extension
+      type: object
+    Queue:
+      additionalProperties: false
+      properties:
+        agents:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        announce_s:
+          format: int64
+          type: integer
+        callback:
+          type: boolean
+        extension:
+          type: string
+        hours:
+          $ref: "#/components/schemas/Hours"
+        max_wait_s:
+          format: int64
+          type: integer
+        max_waiting:
+          format: int64
+          type: integer
+        music:
+          type: string
+        name:
+          type: string
+        overflow:
+          type: string
+        priority:
+          format: int64
+          type: integer
+        priority_numbers:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        ring_s:
+          format: int64
+          type: integer
+        strategy:
+          description: longest_idle (the default), ring_all or in_order.
+          type: string
+        wrap_s:
+          format: int64
+          type: integer
+      required:
+        - extension
+        - agents
       type: object
     Reached:
       additionalProperties: false
@@ -1732,6 +1799,12 @@ components:
           additionalProperties:
             type: string
           type: object
+        queues:
+          items:
+            $ref: "#/components/schemas/Queue"
+          type:
+            - array
+            - "null"
         require_encryption:
           type: boolean
         storage_mb:
@@ -1869,6 +1942,61 @@ components:
       required:
         - tenant
         - extension
+      type: object
+    TenantQueue:
+      additionalProperties: false
+      properties:
+        agents:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        announce_s:
+          format: int64
+          type: integer
+        callback:
+          type: boolean
+        extension:
+          type: string
+        hours:
+          $ref: "#/components/schemas/Hours"
+        max_wait_s:
+          format: int64
+          type: integer
+        max_waiting:
+          format: int64
+          type: integer
+        music:
+          type: string
+        name:
+          type: string
+        overflow:
+          type: string
+        priority:
+          format: int64
+          type: integer
+        priority_numbers:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        ring_s:
+          format: int64
+          type: integer
+        strategy:
+          description: longest_idle (the default), ring_all or in_order.
+          type: string
+        tenant:
+          type: string
+        wrap_s:
+          format: int64
+          type: integer
+      required:
+        - tenant
+        - extension
+        - agents
       type: object
     Trace:
       additionalProperties: false
@@ -3373,6 +3501,55 @@ paths:
       security:
         - token: []
       summary: List phones
+  /v1/queues:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-queues
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTenantQueue"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List queues
   /v1/records:
     get:
       description: A tenant's token sees only that tenant.
@@ -5056,6 +5233,140 @@ paths:
       security:
         - token: []
       summary: Add or replace one phone
+  /v1/tenants/{tenant}/queues/{name}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-queues-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one queue
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-queues-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TenantQueue"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one queue
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-queues-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one queue; null clears a field
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-queues-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TenantQueue"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one queue
   /v1/token:
     get:
       description: A tenant's token sees only that tenant.

@@ -41,7 +41,7 @@ func init() {
 			return client.HangUp(cmd.Context(), ident.CallID(args[0]))
 		})
 
-	list := &cobra.Command{Use: "list", Short: "List tenants, phones, groups, menus, parking, numbers, trunks or routes"}
+	list := &cobra.Command{Use: "list", Short: "List tenants, phones, groups, menus, queues, parking, numbers, trunks or routes"}
 	root.AddCommand(list)
 	scoped := []string{"tenant", "q"}
 	listCommand(list, "tenants", "List tenants", "/v1/tenants", []string{"q"},
@@ -52,6 +52,10 @@ func init() {
 		"TENANT EXTENSION MEMBERS", func(g directory.TenantGroup) []any { return []any{g.Tenant, g.Extension, g.Members} })
 	listCommand(list, "menus", "List menus and announcements", "/v1/menus", scoped,
 		"TENANT EXTENSION KEYS NO_INPUT", func(m directory.TenantMenu) []any { return []any{m.Tenant, m.Extension, len(m.Keys), m.NoInput} })
+	listCommand(list, "queues", "List queues as they are provisioned", "/v1/queues", scoped,
+		"TENANT EXTENSION NAME AGENTS OVERFLOW", func(q directory.TenantQueue) []any {
+			return []any{q.Tenant, q.Extension, q.Name, len(q.Agents), q.Overflow}
+		})
 	listCommand(list, "parking", "List parking slots", "/v1/parking", scoped,
 		"TENANT EXTENSION SLOTS", func(p directory.TenantParking) []any { return []any{p.Tenant, p.Extension, p.Slots} })
 	listCommand(list, "numbers", "List public numbers", "/v1/numbers", scoped,

@@ -50,6 +50,11 @@ func provisioningRoutes(r router, s *provisioningAPI) {
 			file.Tenants = []directory.Tenant{{Name: m.Tenant, Menus: []directory.Menu{m.Menu}}}
 			return file, err
 		}})
+	addCollection[InTenant, putInTenant[directory.TenantQueue], putInTenant[mergePatch]](r, collection[directory.TenantQueue]{s, directory.KindQueue, "queues", tenants, tenants,
+		func(ref directory.Ref, q directory.TenantQueue) (directory.File, error) {
+			err := cmp.Or(agree(&q.Extension, ref.Name), agree(&q.Tenant, ref.Tenant))
+			return directory.File{Tenants: []directory.Tenant{{Name: q.Tenant, Queues: []directory.Queue{q.Queue}}}}, err
+		}})
 	addCollection[InTenant, putInTenant[directory.TenantParking], putInTenant[mergePatch]](r, collection[directory.TenantParking]{s, directory.KindParking, "parking", tenants, tenants,
 		func(ref directory.Ref, p directory.TenantParking) (directory.File, error) {
 			err := cmp.Or(agree(&p.Extension, ref.Name), agree(&p.Tenant, ref.Tenant))
@@ -237,7 +242,7 @@ func (c collection[T]) get(ctx context.Context, ref directory.Ref) (thing T, err
 }
 
 // wrapping is the part of a problem's path that put added around the request's body.
-var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers|menus)\.0|\.parking)?`)
+var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers|menus|queues)\.0|\.parking)?`)
 
 // put replaces the thing, unless the condition refuses the version that it would change.
 func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, cleared []string, condition func(*directory.Snapshot) error) (api.Changed, error) {

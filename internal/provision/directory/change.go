@@ -141,6 +141,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		e.checkCallerIDs(next)
 		for _, tenant := range slices.Sorted(maps.Keys(e.tenants)) {
 			e.checkSlots(next, tenant)
+			e.checkAgents(next, tenant)
 			e.checkLoops(next, tenant)
 			e.checkSoundLimit(next, tenant)
 		}

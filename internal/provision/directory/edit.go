@@ -98,6 +98,7 @@ func (e *edit) lacksPlus(route Route) bool {
 
 func (t Tenant) settings() Tenant {
 	t.Phones, t.Groups, t.Numbers, t.Menus, t.Parking = nil, nil, nil, nil, nil
+	t.Queues = nil
 	return t
 }
 

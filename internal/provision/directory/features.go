@@ -20,10 +20,11 @@ type feature interface {
 // features has what reads each kind of feature. The tenant's field for it is in Tenant.eachFeature and Tenant.settings.
 var features = map[Kind]func(value []byte) feature{
 	KindGroup: decodeFeature[Group], KindMenu: decodeFeature[Menu], KindParking: decodeFeature[Parking],
+	KindQueue: decodeFeature[Queue],
 }
 
 var (
-	featureKinds   = []Kind{KindGroup, KindMenu, KindParking}
+	featureKinds   = []Kind{KindGroup, KindMenu, KindQueue, KindParking}
 	extensionKinds = append([]Kind{KindPhone}, featureKinds...)
 )
 
@@ -41,6 +42,9 @@ func (t Tenant) eachFeature(at place, visit func(place, Ref, feature)) {
 	}
 	for i, menu := range t.Menus {
 		one(KindMenu, menusField, i, menu)
+	}
+	for i, queue := range t.Queues {
+		one(KindQueue, queuesField, i, queue)
 	}
 	if t.Parking != nil {
 		one(KindParking, parkingField, alone, *t.Parking)

@@ -65,6 +65,7 @@ type Tenant struct {
 	Groups  []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`
 	Numbers []Number `yaml:"numbers,omitempty" json:"numbers,omitempty"`
 	Menus   []Menu   `yaml:"menus,omitempty" json:"menus,omitempty" level:"2"`
+	Queues  []Queue  `yaml:"queues,omitempty" json:"queues,omitempty" level:"2"`
 	Parking *Parking `yaml:"parking,omitempty" json:"parking,omitempty" level:"2"`
 }
 
@@ -176,6 +177,9 @@ type Directory interface {
 	Phones(tenant string) iter.Seq[Phone]
 	Group(tenant, extension string) (Group, bool)
 	Menu(tenant, extension string) (Menu, bool)
+	Queue(tenant, extension string) (Queue, bool)
+	// HasQueues reports whether the tenant has any. The tenant "" stands for all.
+	HasQueues(tenant string) bool
 	Mailbox(tenant, extension string) (Voicemail, bool)
 	// MailboxChanges returns the counts of the extension's FormerMailbox.
 	MailboxChanges(tenant, extension string) (closed, resets uint32)

@@ -41,7 +41,7 @@ func (f *File) AddSound(content []byte) (name string, err error) {
 	return name, nil
 }
 
-// WithSounds returns the tenant with another name for each sound that it and its menus name.
+// WithSounds returns the tenant with another name for each sound that it, its menus and its queues name.
 func (t Tenant) WithSounds(rename func(field, name string) string) Tenant {
 	renamed := func(field, name string) string {
 		if name == "" {
@@ -56,10 +56,14 @@ func (t Tenant) WithSounds(rename func(field, name string) string) Tenant {
 	for i, menu := range t.Menus {
 		t.Menus[i].Greeting = renamed(fmt.Sprintf("%s.%d.greeting", menusField, i), menu.Greeting)
 	}
+	t.Queues = slices.Clone(t.Queues)
+	for i, queue := range t.Queues {
+		t.Queues[i].Music = renamed(fmt.Sprintf("%s.%d.music", queuesField, i), queue.Music)
+	}
 	return t
 }
 
-// Sounds lists the names of the sounds that the tenant and its menus name.
+// Sounds lists the names of the sounds that the tenant, its menus and its queues name.
 func (t Tenant) Sounds() (names []string) {
 	t.WithSounds(func(_, name string) string { names = append(names, name); return name })
 	return names
@@ -67,7 +71,7 @@ func (t Tenant) Sounds() (names []string) {
 
 // sounds lists, each once, those that one tenant names, or all.
 func (s *Snapshot) sounds(tenant string) []string {
-	names := Tenant{Menus: collect[Menu](s, KindMenu, tenant)}.Sounds()
+	names := Tenant{Menus: collect[Menu](s, KindMenu, tenant), Queues: collect[Queue](s, KindQueue, tenant)}.Sounds()
 	for _, settings := range collect[Tenant](s, KindTenant, tenant) {
 		names = append(names, settings.Sounds()...)
 	}
@@ -148,8 +152,8 @@ func (e *edit) dropUnusedSounds() {
 		switch Kind(key[0]) {
 		case KindTenant:
 			user, _ = decode[Tenant](value)
-		case KindMenu:
-			decodeFeature[Menu](value).addTo(&user)
+		case KindMenu, KindQueue:
+			features[Kind(key[0])](value).addTo(&user)
 		default:
 			return
 		}
@@ -157,7 +161,7 @@ func (e *edit) dropUnusedSounds() {
 			delete(unused, name)
 		}
 	}
-	for _, kind := range []Kind{KindTenant, KindMenu} {
+	for _, kind := range []Kind{KindTenant, KindMenu, KindQueue} {
 		for key, value := range e.base.table.Scan(prefix(kind, ""), "") {
 			if _, changed := e.writes[key]; !changed {
 				use(key, value)

@@ -24,6 +24,7 @@ const (
 	KindRoute     Kind = 'r'
 	KindEmergency Kind = 'e'
 	KindMenu      Kind = 'm'
+	KindQueue     Kind = 'q'
 	KindParking   Kind = 'l'
 )
 
@@ -39,7 +40,7 @@ const (
 
 var kindNames = map[Kind]string{
 	KindTenant: "tenant", KindPhone: "phone", KindGroup: "group", KindNumber: "number",
-	KindTrunk: "trunk", KindRoute: "route", KindEmergency: "emergency", KindMenu: "menu", KindParking: "parking",
+	KindTrunk: "trunk", KindRoute: "route", KindEmergency: "emergency", KindMenu: "menu", KindQueue: "queue", KindParking: "parking",
 }
 
 func (k Kind) String() string { return kindNames[k] }

@@ -19,6 +19,7 @@ const (
 	groupsField  = "groups"
 	numbersField = "numbers"
 	menusField   = "menus"
+	queuesField  = "queues"
 	parkingField = "parking"
 
 	writeBytes = 64 << 10

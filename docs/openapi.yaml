@@ -739,6 +739,24 @@ components:
         - number
         - destination
       type: object
+    Order:
+      additionalProperties: false
+      properties:
+        action:
+          type: string
+        key:
+          type: string
+        party:
+          type: string
+        tenant:
+          type: string
+        to:
+          type: string
+      required:
+        - key
+        - tenant
+        - action
+      type: object
     Outage:
       additionalProperties: false
       properties:
@@ -4245,6 +4263,38 @@ paths:
       security:
         - token: []
       summary: Get a call's SIP messages at the answering node
+  /v1/self/calls/{id}/orders:
+    post:
+      description: Not for a tenant's token.
+      operationId: post-v1-self-calls-by-id-orders
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Order"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Give an order to a call that the answering node owns
   /v1/self/profiles/{kind}:
     get:
       description: Not for a tenant's token.

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
+	"stayline/internal/call/order"
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/transfer"
 	"stayline/internal/cluster"
@@ -52,6 +53,8 @@ type call struct {
 	// Script is set while the cluster itself answers a leg. ScriptSerial is the Serial at which the last one ended.
 	Script       *scripted `cbor:"36,keyasint,omitempty" level:"2"`
 	ScriptSerial uint32    `cbor:"37,keyasint,omitempty" level:"2"`
+
+	Orders order.Log `cbor:"81,keyasint,omitempty" level:"2"`
 
 	// Offered says that its owner has given it up, so that the next epoch is no takeover.
 	Offered bool `cbor:"70,keyasint,omitempty"`

@@ -95,6 +95,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.broken(e)
 	case HangUp:
 		s.end(routing.ByOperator, s.Now)
+	case Ordered:
+		s.ordered(e.Order)
 	case JoinFailed:
 		transfers{s}.joinFailed(e)
 	case FoundRinging:

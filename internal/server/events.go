@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/call/order"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/cluster/peer"
@@ -102,6 +103,11 @@ func (s *Server) FlowFailed(packet sip.Packet) { s.router.FlowFailed(packet) }
 
 // HangUp ends a call, wherever it runs.
 func (s *Server) HangUp(id ident.CallID) { s.router.Route(peer.ToOwner{Call: id, HangUp: true}) }
+
+// Order is the owner's.
+func (s *Server) Order(id ident.CallID, given order.Order, done func(refusal order.Refusal, answered bool)) {
+	s.owner.Order(id, given, done)
+}
 
 // HangingUp is the owner's.
 func (s *Server) HangingUp(id ident.CallID) (runs, unsaved bool) { return s.owner.HangingUp(id) }

@@ -17,6 +17,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/trouble"
+	"stayline/internal/call/order"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/capture"
@@ -68,6 +69,8 @@ type Config struct {
 type Local interface {
 	// HangUp reports true once the hang-up is stored, and false if the server does not own the call or no longer does.
 	HangUp(ctx context.Context, id ident.CallID) bool
+	// Order has no answer if the server does not own the call, or no longer does.
+	Order(ctx context.Context, id ident.CallID, given order.Order) (refusal order.Refusal, answered bool)
 	// Serving reports whether the server holds a lease and serves its addresses.
 	Serving() bool
 }

@@ -73,6 +73,7 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 
 	handle(r, route{pattern: "GET /v1/self", summary: "Describe the node that answers"}, s.self.self)
 	handle(r, route{pattern: "DELETE /v1/self/calls/{id}", summary: "Hang up a call that the answering node owns"}, s.self.hangUpHere)
+	handle(r, route{pattern: "POST /v1/self/calls/{id}/orders", summary: "Give an order to a call that the answering node owns"}, s.self.orderHere)
 	handle(r, route{pattern: "GET /v1/self/calls/{id}/messages", summary: "Get a call's SIP messages at the answering node"}, s.self.messagesHere)
 	register(r, route{pattern: "GET /v1/self/profiles/{kind}", summary: "Get a profile of the answering node, for `go tool pprof`", timeout: time.Minute}, profile)
 	console.Mount(r.mux)

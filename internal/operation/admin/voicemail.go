@@ -56,13 +56,7 @@ func voicemailRoutes(r router, s *voicemailAPI) {
 
 // directory refuses below the level of voicemail.
 func (s *voicemailAPI) directory(ctx context.Context) (*directory.Snapshot, error) {
-	err := s.upgrade.allows(ctx, func(l level.Level) error {
-		if err := l.Require(level.Two, "voicemail"); err != nil {
-			return refuse(http.StatusConflict, "%v", err)
-		}
-		return nil
-	})
-	if err != nil {
+	if err := s.upgrade.needs(ctx, level.Two, "voicemail"); err != nil {
 		return nil, err
 	}
 	return s.provisioning.latest(ctx)

@@ -117,7 +117,8 @@ type hosted struct {
 	heir     ident.Incarnation // The server to which the call is handed once it is idle.
 	joining  *joining          // Nil unless it waits for another call.
 	shown    lamps.Call
-	lanes    []*lane // order.go
+	lanes    []*lane        // order.go
+	ordered  []awaitedOrder // ordered.go
 
 	admitting // admitting.go
 	anchoring // anchors.go
@@ -156,6 +157,7 @@ func (o *Owner) drop(c *hosted) {
 	o.stopJoining(c)
 	o.flushTrace(c)
 	o.stopShowing(c)
+	c.dropOrders()
 	for _, event := range c.queue {
 		switch event := event.(type) {
 		case call.Received:

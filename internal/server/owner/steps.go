@@ -159,7 +159,11 @@ func (o *Owner) ask(c *hosted, effects call.Effects) {
 		o.Orders.Submit(o.order(c, stay.IP, peer.ToHolder{Stay: stay.For}))
 	}
 	for _, request := range effects.Requests {
-		o.Serve(request, later)
+		if obeyed, is := request.(call.Obeyed); is {
+			o.obeyed(c, &obeyed.Refusal)
+		} else {
+			o.Serve(request, later)
+		}
 	}
 	if effects.Join != "" {
 		o.startJoining(c, effects.Join)

@@ -55,7 +55,7 @@ type Env struct {
 }
 
 func (e *Env) homeFor(transport sip.Transport) netip.AddrPort {
-	if transport == sip.TLS {
+	if transport.Secure() {
 		return netip.AddrPortFrom(e.Home.Addr(), e.TLSPort)
 	}
 	return e.Home

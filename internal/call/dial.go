@@ -422,7 +422,7 @@ func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
 		trunk, _ := s.Directory.Trunk(attempt.Trunk)
 		l.Trunk, l.Target, host = trunk.Name, sip.URI(routing.ForTrunk(trunk, b.Target.Name), cmp.Or(trunk.Domain, trunk.Host)), trunk.Host
 	}
-	if l.Remote = "<" + l.Target + ">"; flow.Transport != sip.UDP {
+	if l.Remote = "<" + l.Target + ">"; flow.Transport.Reliable() {
 		l.Path.Dial = sip.WithoutPort(host)
 	}
 }

@@ -61,7 +61,7 @@ func (in *incarnation) carrierListens(ip netip.Addr) bool {
 	answers := func(host cluster.TrunkHost) bool { return host.Remote.Addr() == ip && host.Health == cluster.HostUp }
 	for name, trunk := range in.node.view.Load().Trunks {
 		if slices.ContainsFunc(trunk.Hosts, answers) {
-			if spec, _ := in.directory().Trunk(name); sip.ParseTransport(spec.Transport) != sip.UDP {
+			if spec, _ := in.directory().Trunk(name); sip.ParseTransport(spec.Transport).Reliable() {
 				return true
 			}
 		}

@@ -331,7 +331,7 @@ func (in *incarnation) send(packet sip.Packet) {
 		in.world.judge.sending(packet)
 		switch c := in.connections[packet.Flow]; {
 		case !in.held[packet.Flow.Local.Addr()]:
-		case packet.Flow.Transport != sip.UDP && c == nil:
+		case packet.Flow.Transport.Reliable() && c == nil:
 			in.loop.Post(func() { in.server.FlowFailed(packet) })
 		case c != nil && in.world.now < in.shutUntil: // A connection keeps it until the gate opens.
 			in.world.after(in.shutUntil-in.world.now, func() { c.deliver(packet.Data) })

@@ -17,10 +17,18 @@ const (
 	UDP Transport = iota
 	TCP
 	TLS
+	// WSS is secure WebSocket (RFC 7118). Only phones open it, and only from level 2 on.
+	WSS
 )
 
 // String returns the transport as Via writes it.
-func (t Transport) String() string { return [...]string{"UDP", "TCP", "TLS"}[t] }
+func (t Transport) String() string { return [...]string{"UDP", "TCP", "TLS", "WSS"}[t] }
+
+// Reliable reports whether messages go on a connection, and so are never repeated.
+func (t Transport) Reliable() bool { return t != UDP }
+
+// Secure reports whether messages go under TLS.
+func (t Transport) Secure() bool { return t == TLS || t == WSS }
 
 // Host is a URI's host, with its port if it has one. Without one, the transport chooses its SRV records (RFC 3263 §4.2).
 type Host struct {
@@ -69,7 +77,7 @@ type Packet struct {
 	Untaken bool `cbor:"-"`
 }
 
-// ParseTransport reads a transport's name in either case. Anything but TCP and TLS is UDP, the default.
+// ParseTransport reads, in either case, the name of a transport that we can dial. Anything but TCP and TLS is UDP, the default.
 func ParseTransport(name string) Transport {
 	switch strings.ToUpper(name) {
 	case "TCP":

@@ -114,7 +114,7 @@ func (c *Call) start(cl *client, data []byte) {
 		ceiling = timeout
 	}
 	send := func() {
-		if flow.Transport != sip.UDP {
+		if flow.Transport.Reliable() {
 			flow = c.e.Flow // It sends again once it has reconnected.
 		}
 		c.e.send(flow, data)

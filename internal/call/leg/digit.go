@@ -118,7 +118,7 @@ func (q *Queue) takeBack(s Side, untaken []byte) {
 	if err != nil || m.CallID().Value() != s.CallID {
 		return
 	}
-	if d := q.digitAt(m.CSeq().SeqNo); d != nil && !d.InDoubt && d.Flow.Transport != sip.UDP {
+	if d := q.digitAt(m.CSeq().SeqNo); d != nil && !d.InDoubt && d.Flow.Transport.Reliable() {
 		q.head().Client, q.head().Digit = txn.Client{Method: sipgo.INFO}, nil
 	}
 }

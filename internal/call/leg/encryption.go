@@ -29,14 +29,14 @@ func (t *Turn) EncryptionOf(l *Leg) Encryption {
 // keepsToTLS reports whether the leg's descriptions have keys, or may come to, that have travelled only over TLS.
 func (s Side) keepsToTLS() bool {
 	session := &s.Session
-	return s.Path.Flow.Transport == sip.TLS && (session.Key != "" || session.Remote.Crypto.Suite != "" || s.EncryptionOf(s.Leg).offered)
+	return s.Path.Flow.Transport.Secure() && (session.Key != "" || session.Remote.Crypto.Suite != "" || s.EncryptionOf(s.Leg).offered)
 }
 
 // refuseExposing refuses a request whose response could have our key and would not go over TLS, and reports whether it
 // has. Nothing is noted of it, so the end may send the same request again over TLS.
 func (s Side) refuseExposing(req *sipgo.Request, flow sip.Flow) bool {
 	described := req.IsInvite() || req.Method == sipgo.UPDATE || req.Method == sipgo.PRACK
-	if !described || flow.Transport == sip.TLS || !s.keepsToTLS() {
+	if !described || flow.Transport.Secure() || !s.keepsToTLS() {
 		return false
 	}
 	if s.Call.Status().Admitted {
@@ -48,7 +48,7 @@ func (s Side) refuseExposing(req *sipgo.Request, flow sip.Flow) bool {
 // Refusal returns why a first INVITE falls short, if it does. One without an offer is offered only SRTP.
 func (e Encryption) Refusal(transport sip.Transport, offer sdp.Description) routing.Failure {
 	switch {
-	case e.required && transport != sip.TLS:
+	case e.required && !transport.Secure():
 		return withoutTLS
 	case e.required && offer.Known() && offer.Crypto.Suite == "":
 		return routing.Incompatible

@@ -43,7 +43,7 @@ func (s Route) followDialog() {
 // hopOf returns the address of a dialog's next hop, if it is known and may be used. It has a new name looked up.
 func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
 	hop, flow := d.NextHop(), s.Path.Flow
-	if s.IsPhone() || hop.Host == "" || !s.datagrams() && (flow.Transport == sip.TLS) != hop.Secure() {
+	if s.IsPhone() || hop.Host == "" || !s.datagrams() && (flow.Transport.Secure()) != hop.Secure() {
 		return netip.AddrPort{}, false
 	}
 	host, lookup := hop.Address(s.transportTo(hop)), &s.Path.Lookup
@@ -159,7 +159,7 @@ func (s Route) knownWayTo(hop netip.AddrPort) bool {
 
 // transportTo returns the transport by which a hop is reached. TLS is neither left nor taken up.
 func (s Route) transportTo(hop dialog.Hop) sip.Transport {
-	if now := s.Path.Flow.Transport; now == sip.TLS || s.Trunk == "" && hop.Transport == "" {
+	if now := s.Path.Flow.Transport; now.Secure() || s.Trunk == "" && hop.Transport == "" {
 		return now
 	}
 	return min(sip.ParseTransport(cmp.Or(hop.Transport, s.TrunkOf(s.Leg).Transport)), sip.TCP)

@@ -96,7 +96,7 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Call.Failed(s.Leg, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
 	}
 	// On a connection it may have waited through the whole outage, with a BYE behind it.
-	s.answeredBy, s.answerOverdue = e.Flow, e.Flow.Transport != sip.UDP && txn.Due(e.After.From, s.Now.Add(-txn.Timeout))
+	s.answeredBy, s.answerOverdue = e.Flow, e.Flow.Transport.Reliable() && txn.Due(e.After.From, s.Now.Add(-txn.Timeout))
 	s.Out.response(s.Side, res, e.Flow)
 	if s.Ours && res.IsSuccess() && res.To().Params.GetOr("tag", "") == s.RemoteTag {
 		s.Life.AnswerArrived(s.arrival(e))
@@ -160,7 +160,7 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 
 func (s Inbox) arrival(e Received) liveness.Arrival {
 	detoured := s.Path.StaleContact && e.Flow.Local != s.Path.LastContact
-	stream := e.Flow.Transport != sip.UDP
+	stream := e.Flow.Transport.Reliable()
 	return liveness.Arrival{
 		At: e.At, Late: e.Late || detoured, Calm: e.Calm, Detoured: detoured, After: e.After, MayBeThird: e.MayBeThird,
 		Stream: stream, InOrder: stream && e.Flow == s.Path.Flow,

@@ -73,7 +73,7 @@ func (o *Owed) settle(s Side) {
 // inherit repeats the last owner's last answers on a connection, where the end does not repeat its request.
 func (o *Owed) inherit(s Side) {
 	for _, d := range *o {
-		if d.Final() && d.Flow.Transport != sip.UDP && s.Now.Sub(d.At) < txn.Timeout {
+		if d.Final() && d.Flow.Transport.Reliable() && s.Now.Sub(d.At) < txn.Timeout {
 			Reply{Status: d.Status}.send(s, d.way(s))
 		}
 	}

@@ -59,7 +59,7 @@ func (r *Replies) give(s Side, server txn.Server, reply Reply) {
 	reply.Seq = server.Seq
 	r.Kept = keepLast(r.Kept, reply)
 	s.NoteIf(reply.Status >= 300 && s.State != Clearing, Decided)
-	if reply.send(s, server); server.Flow.Transport != sip.UDP {
+	if reply.send(s, server); server.Flow.Transport.Reliable() {
 		r.overStream = &sentReply{server, reply, s.Now}
 	}
 }

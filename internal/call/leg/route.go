@@ -84,7 +84,7 @@ func (s Route) safe(flows []sip.Flow) []sip.Flow {
 	if !s.keepsToTLS() {
 		return flows
 	}
-	return slices.DeleteFunc(slices.Clone(flows), func(f sip.Flow) bool { return f.Transport != sip.TLS })
+	return slices.DeleteFunc(slices.Clone(flows), func(f sip.Flow) bool { return !f.Transport.Secure() })
 }
 
 // hasSpare reports whether the leg could go on if the flow failed.
@@ -157,7 +157,7 @@ func (s Route) returnToPin() {
 func (s Route) sendFromHome() {
 	old := s.Path.Flow
 	home := s.Home
-	if old.Transport == sip.TLS {
+	if old.Transport.Secure() {
 		home = netip.AddrPortFrom(home.Addr(), old.Local.Port())
 	}
 	s.use(sip.Flow{Transport: old.Transport, Local: home, Remote: old.Remote})
@@ -180,7 +180,7 @@ func (s Route) leaveAddress() {
 
 // followPhone moves a phone to the flow of its latest request: it has reconnected, or its NAT has changed.
 func (s Route) followPhone(flow sip.Flow) {
-	if old := s.Path.Flow; !s.IsPhone() || flow == old || old.Transport == sip.TLS && flow.Transport != sip.TLS {
+	if old := s.Path.Flow; !s.IsPhone() || flow == old || old.Transport.Secure() && !flow.Transport.Secure() {
 		return
 	}
 	lost := s.Path.Lost()

@@ -50,7 +50,7 @@ func likenessOf(contact registrar.Contact, flow sip.Flow, target string) likenes
 	case i < 0:
 	case contact.URI == target:
 		return sameContact
-	case flow.Transport == sip.TLS && contact.Flows[i].Transport != sip.TLS:
+	case flow.Transport.Secure() && !contact.Flows[i].Transport.Secure():
 	case sip.ParseURI(contact.URI, &registered) != nil || sip.ParseURI(target, &used) != nil || registered.User != used.User:
 	case registered.Host == used.Host && registered.Port == used.Port:
 		return sameSocket

@@ -159,7 +159,7 @@ func (p *Path) Look() { p.search.looking = true }
 // have given it another port or address, which only its next REGISTER shows, or it may have a second flow.
 func (p *Path) Check(now time.Time) bool {
 	s := &p.search
-	if p.Flow.Transport != sip.UDP || s.lost || p.Guessed {
+	if p.Flow.Transport.Reliable() || s.lost || p.Guessed {
 		return false
 	}
 	if now.Sub(s.lastCopy) > txn.T2 {

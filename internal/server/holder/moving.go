@@ -123,13 +123,13 @@ func (m *Mover) depart(d *departure) {
 
 // awaitsHeir reports whether an order is for a connection that has been left.
 func (m *Mover) awaitsHeir(order peer.ToHolder) bool {
-	return m.departures[order.IP] != nil && order.Send != nil && order.Send.Flow.Transport != sip.UDP
+	return m.departures[order.IP] != nil && order.Send != nil && order.Send.Flow.Transport.Reliable()
 }
 
 // cutByMove reports whether a flow would break if its address were handed over now.
 func (m *Mover) cutByMove(flow sip.Flow) bool {
 	return m.View.Addresses[flow.Local.Addr()].Fixed ||
-		flow.Transport != sip.UDP && (m.connections == nil || !m.connections.Movable(flow))
+		flow.Transport.Reliable() && (m.connections == nil || !m.connections.Movable(flow))
 }
 
 // HeldUpSince is that of Connections, for any flow.

@@ -36,7 +36,7 @@ func NewResponses() Responses { return Responses{recent.New[transaction, respons
 // Settle returns what to send for a packet: itself, unless it is a 481 for a request that has had another response.
 func (r Responses) Settle(packet sip.Packet, now time.Time) sip.Packet {
 	status, isResponse := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 "))
-	if !isResponse || packet.Flow.Transport != sip.UDP || bytes.HasPrefix(status, []byte("1")) {
+	if !isResponse || packet.Flow.Transport.Reliable() || bytes.HasPrefix(status, []byte("1")) {
 		return packet
 	}
 	_, headers, _ := bytes.Cut(status, []byte("\r\n"))

@@ -136,7 +136,7 @@ func (r *Router) Settled() bool {
 func (r *Router) unanswered(k kept) bool {
 	received := k.message.SIP
 	request, isRequest := received.Message.(*sipgo.Request)
-	return k.sole && isRequest && !request.IsAck() && received.Caller == nil && (received.Flow.Transport != sip.UDP || request.Method == sipgo.BYE) &&
+	return k.sole && isRequest && !request.IsAck() && received.Caller == nil && (received.Flow.Transport.Reliable() || request.Method == sipgo.BYE) &&
 		!r.Routes.heardSince(k.message.Call, k.at)
 }
 
@@ -189,7 +189,7 @@ func (r *Router) forgetKept() {
 	}
 	now := cmp.Or(r.Outages.SuspendedAt(), r.Now())
 	for len(r.kept) > 0 && (len(r.kept) > maxReplays || r.kept[0].to != 0 && r.kept[0].until.Before(now)) {
-		if k := r.kept[0]; k.to != 0 && k.message.SIP.Flow.Transport != sip.UDP && r.unanswered(k) {
+		if k := r.kept[0]; k.to != 0 && k.message.SIP.Flow.Transport.Reliable() && r.unanswered(k) {
 			r.overdue = append(r.overdue, k)
 		}
 		r.kept[0] = kept{}

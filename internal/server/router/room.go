@@ -23,7 +23,7 @@ func RoomFor(message peer.ToOwner) int {
 		return maxRepeated / 2
 	case received == nil || received.Message.CSeq().MethodName == sipgo.BYE || received.Message.CSeq().MethodName == sipgo.CANCEL:
 		return maxWaiting
-	case received.Flow.Transport != sip.UDP:
+	case received.Flow.Transport.Reliable():
 		return maxUnrepeated
 	}
 	return maxRepeated

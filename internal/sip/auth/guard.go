@@ -144,7 +144,7 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 	}
 	g.throttle.trust(attempt)
 	// A call is judged once its number is known, since an emergency call must go through.
-	if claimed.needsTLS && flow.Transport != sip.TLS && !request.IsInvite() {
+	if claimed.needsTLS && !flow.Transport.Secure() && !request.IsInvite() {
 		return refuse(sipgo.StatusForbidden, "TLS Required")
 	}
 	claimed.Credential = CredentialOf(claimed.phone)

@@ -56,7 +56,7 @@ func (g *Guard) trunkAt(dir directory.Directory, request *sipgo.Request, flow si
 
 func (g *Guard) fit(trunk *directory.Trunk, flow sip.Flow) int {
 	transport := sip.ParseTransport(trunk.Transport)
-	if transport == sip.TLS && flow.Transport != sip.TLS {
+	if transport.Secure() && !flow.Transport.Secure() {
 		return fitsNot
 	}
 	hosts := g.hosts[trunk.Name]
@@ -79,6 +79,6 @@ func (g *Guard) fit(trunk *directory.Trunk, flow sip.Flow) int {
 // whose port says nothing. A phone at the same address has logged in on its own connection by then.
 func (g *Guard) fromFeatureServer(dir directory.Directory, name string, claimed Caller, flow sip.Flow) bool {
 	trunk, _ := dir.Trunk(name)
-	return slices.Contains(trunk.Serves, claimed.Tenant) && flow.Transport != sip.UDP && flow.Transport == sip.ParseTransport(trunk.Transport) &&
+	return slices.Contains(trunk.Serves, claimed.Tenant) && flow.Transport.Reliable() && flow.Transport == sip.ParseTransport(trunk.Transport) &&
 		!g.throttle.knowsFlow(attempt{caller: claimed, source: flow.Remote})
 }

@@ -121,7 +121,7 @@ func (d *Dialog) NextHop() Hop {
 }
 
 // Secure reports whether the hop asks for TLS.
-func (h Hop) Secure() bool { return sip.ParseTransport(h.Transport) == sip.TLS }
+func (h Hop) Secure() bool { return sip.ParseTransport(h.Transport).Secure() }
 
 // Address returns the host, as it is reached by that transport.
 func (h Hop) Address(transport sip.Transport) sip.Host { return sip.HostAt(h.Host, h.Port, transport) }
@@ -171,7 +171,7 @@ func (d *Dialog) Contact(o Origin) string {
 	switch {
 	case o.Transport == sip.UDP:
 		return "<sip:call@" + o.Address.String() + ">"
-	case o.Transport == sip.TLS && (d.Secure || strings.HasPrefix(d.hop(), "sips:")):
+	case o.Transport.Secure() && (d.Secure || strings.HasPrefix(d.hop(), "sips:")):
 		return "<sips:call@" + o.Address.String() + ">"
 	}
 	return "<sip:call@" + o.Address.String() + ";transport=" + strings.ToLower(o.Transport.String()) + ">"

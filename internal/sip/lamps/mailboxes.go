@@ -80,7 +80,7 @@ func (m *mailboxes) notified(request *sipgo.Request, flow sip.Flow) {
 
 // unavailable is for a request that could not be stored. Over UDP its sender repeats it, and a later copy may succeed.
 func (e *env) unavailable(replier sip.Replier, flow sip.Flow) {
-	if flow.Transport != sip.UDP {
+	if flow.Transport.Reliable() {
 		e.Send(replier.Reply(sipgo.StatusInternalServerError, "Server Internal Error", sipgo.NewHeader("Retry-After", "5")))
 	}
 }

@@ -15,7 +15,7 @@ type seats struct {
 }
 
 func (s seats) note(flow sip.Flow, sign registrar.Sign) {
-	if flow.Transport != sip.UDP {
+	if flow.Transport.Reliable() {
 		return
 	}
 	present, _ := s.Get(flow)

@@ -92,7 +92,7 @@ func (b *Binding) samePlace(other *Binding) bool {
 // and may use its transport.
 func (b *Binding) provisioned(dir directory.Directory) bool {
 	phone, exists := dir.Phone(b.Tenant, b.Extension)
-	if tenant, _ := dir.Tenant(b.Tenant); b.Flow.Transport != sip.TLS && directory.RequiresEncryption(tenant, phone) {
+	if tenant, _ := dir.Tenant(b.Tenant); !b.Flow.Transport.Secure() && directory.RequiresEncryption(tenant, phone) {
 		return false
 	}
 	return exists && (b.Credential == 0 || b.Credential == auth.CredentialOf(phone))

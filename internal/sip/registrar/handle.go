@@ -40,7 +40,7 @@ func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 		r.refuse(req, fault)
 		return
 	}
-	if flow.Transport != sip.UDP && r.cfg.Flows != nil {
+	if flow.Transport.Reliable() && r.cfg.Flows != nil {
 		for i := range req.contacts {
 			req.contacts[i].Sequence = r.cfg.Flows.Sequence(flow)
 		}
@@ -168,7 +168,7 @@ func (r *Registrar) grant(p *phone, req *request) {
 			r.byCallID[req.callID] = e
 			e.callID, e.granted, e.seen, e.sure = req.callID, req.cseq, req.cseq, true
 		}
-		if e.Flow.Transport != sip.UDP && r.cfg.Flows != nil {
+		if e.Flow.Transport.Reliable() && r.cfg.Flows != nil {
 			r.cfg.Flows.Registered(e.Flow)
 		}
 		headers = append(headers, contactHeader(contact.URI, contact.echo, granted))

@@ -54,7 +54,7 @@ func (r *Registrar) queue(p *phone) {
 
 // hurry puts a phone that a call is waiting for ahead of a stampede.
 func (r *Registrar) hurry(p *phone) {
-	awaited := func(e *entry) bool { return e.Flow.Transport != sip.UDP && r.cfg.Flows.Awaited(e.Flow) }
+	awaited := func(e *entry) bool { return e.Flow.Transport.Reliable() && r.cfg.Flows.Awaited(e.Flow) }
 	if p.place != nil && r.cfg.Flows != nil && slices.ContainsFunc(p.entries, awaited) {
 		r.ready.MoveToFront(p.place)
 	}

@@ -229,7 +229,7 @@ func (r *Registrar) unindex(e *entry) {
 }
 
 func (r *Registrar) forgetFlow(flow sip.Flow) {
-	if flow.Transport != sip.UDP && r.cfg.Flows != nil {
+	if flow.Transport.Reliable() && r.cfg.Flows != nil {
 		r.cfg.Flows.Forget(flow)
 	}
 }

@@ -18,7 +18,7 @@ type seat struct {
 // sit gives an entry the seat of its binding, and ousts the earlier of two devices on one flow.
 func (r *Registrar) sit(e *entry, seen time.Time) {
 	r.rise(e)
-	if e.Flow.Transport != sip.UDP {
+	if e.Flow.Transport.Reliable() {
 		return
 	}
 	present := r.seats[e.Flow]

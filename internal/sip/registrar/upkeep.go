@@ -65,7 +65,7 @@ func (r *Registrar) adopt(binding Binding) {
 		e = r.add(p, binding)
 	}
 	r.cfg.Guard.Trust(auth.Caller{Tenant: e.Tenant, Extension: e.Extension}, e.Flow.Remote)
-	if e.Flow.Transport != sip.UDP && r.cfg.Flows != nil && !r.cfg.Flows.Connected(e.Flow) {
+	if e.Flow.Transport.Reliable() && r.cfg.Flows != nil && !r.cfg.Flows.Connected(e.Flow) {
 		r.cfg.Flows.Reset(e.Flow, e.Sequence)
 	}
 }

@@ -83,7 +83,7 @@ func (c *stream) attachAt(conn *net.TCPConn, start tcprepair.State) bool {
 
 func (c *stream) serveAccepted() {
 	_ = c.wire.SetDeadline(time.Now().Add(messageTimeout))
-	if c.flow.Transport != sip.TLS {
+	if !c.flow.Transport.Secure() {
 		c.serve(nil)
 	} else if conn, err := c.site.t.tls.accept(c.wire, c.site.t.quota.expects(c.flow.Remote.Addr())); err == nil {
 		c.serve(conn)
@@ -121,7 +121,7 @@ func (c *stream) dial(name string) (*tlsrecord.Conn, error) {
 	if !c.attach(conn) {
 		return nil, net.ErrClosed
 	}
-	if c.wire.hush.end(); c.flow.Transport != sip.TLS {
+	if c.wire.hush.end(); !c.flow.Transport.Secure() {
 		return nil, nil
 	}
 	_ = conn.SetDeadline(dialer.Deadline)

@@ -14,7 +14,7 @@ type streams map[sip.Flow][]*stream
 
 // nameFor returns the name for which a packet's connection must have been verified; empty if any will do.
 func nameFor(packet sip.Packet) string {
-	if packet.Flow.Transport != sip.TLS {
+	if !packet.Flow.Transport.Secure() {
 		return ""
 	}
 	return strings.ToLower(sip.WithoutPort(packet.Dial))

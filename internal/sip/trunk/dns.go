@@ -145,7 +145,7 @@ func (d *DNS) targets(ctx context.Context, host string, transport sip.Transport)
 		return []*net.SRV{{Target: name, Port: uint16(port)}}, nil
 	}
 	service, proto := "sip", strings.ToLower(transport.String())
-	if transport == sip.TLS {
+	if transport.Secure() {
 		service, proto = "sips", "tcp"
 	}
 	_, targets, err := d.records.LookupSRV(ctx, service, proto, host)

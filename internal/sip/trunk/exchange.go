@@ -51,7 +51,7 @@ func (l *line) exchange(r request, done func(*sipgo.Response)) {
 	m := l.m
 	flow := m.flow(&l.spec, l.ip, r.remote)
 	e := &exchange{line: l, branch: branchPrefix + m.token(), packet: sip.Packet{Flow: flow}, done: done}
-	if flow.Transport != sip.UDP {
+	if flow.Transport.Reliable() {
 		e.packet.Dial = l.spec.Host
 	}
 	account := "sip:" + l.user() + "@" + cmp.Or(l.spec.Domain, l.spec.Host)

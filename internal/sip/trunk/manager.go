@@ -168,7 +168,7 @@ func (m *Manager) source(spec *directory.Trunk, pin netip.Addr) netip.Addr {
 
 func (m *Manager) flow(spec *directory.Trunk, ip netip.Addr, remote netip.AddrPort) sip.Flow {
 	flow := sip.Flow{Transport: sip.ParseTransport(spec.Transport), Local: netip.AddrPortFrom(ip, m.cfg.SIP.Port), Remote: remote}
-	if flow.Transport == sip.TLS {
+	if flow.Transport.Secure() {
 		flow.Local = netip.AddrPortFrom(ip, m.cfg.SIP.TLSPort)
 	}
 	return flow

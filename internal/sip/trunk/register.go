@@ -63,7 +63,7 @@ func (l *line) chooseContact() {
 	if l.spec.Register && !l.leaving() {
 		flow := l.m.flow(&l.spec, l.ip, netip.AddrPort{})
 		contact = fmt.Sprintf("sip:%s@%s;%s=%s", l.user(), l.advertised(flow), auth.TrunkParam, l.spec.Name)
-		if flow.Transport != sip.UDP {
+		if flow.Transport.Reliable() {
 			contact += ";transport=" + strings.ToLower(flow.Transport.String())
 		}
 	}

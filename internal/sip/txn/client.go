@@ -93,7 +93,7 @@ func Start(now time.Time, method sipgo.RequestMethod, seq uint32, transport sip.
 // Insist repeats the request even over a reliable transport, though less eagerly than over UDP. It is for a
 // request that reaches its connection through another server, which may die with it.
 func (c *Client) Insist(now time.Time, transport sip.Transport) {
-	if c.Interval = T1; transport != sip.UDP {
+	if c.Interval = T1; transport.Reliable() {
 		c.Interval = 2 * T1
 	}
 	c.Next = now.Add(c.Interval)

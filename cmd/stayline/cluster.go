@@ -50,7 +50,7 @@ func clusterUpCommand(dir *string) *cobra.Command {
 			return badInput(err)
 		}
 		binary, err := os.Executable()
-		if err != nil {
+		if err = errors.Join(err, cluster.Certify()); err != nil {
 			return err
 		}
 		cmd.PrintErrf("starting %d nodes\n", len(cluster.Nodes))

@@ -102,6 +102,7 @@ func (c *checker) addresses(n Node) {
 func (c *checker) ports(n Node) {
 	c.require(slices.Contains([]string{"", EngineRing, EngineSockets}, n.Media.Engine), "media.engine", "write ring or sockets, or leave it out")
 	c.require(n.SIP.Port != n.SIP.TLSPort, "sip.tls_port", "choose another port than sip.port")
+	c.require(n.SIP.WSSPort != n.SIP.Port && n.SIP.WSSPort != n.SIP.TLSPort, "sip.wss_port", "choose another port than sip.port and sip.tls_port")
 	c.require((n.SIP.TLSCert == "") == (n.SIP.TLSKey == ""), "sip.tls_cert", "give both tls_cert and tls_key, or neither")
 	c.require(n.Media.FirstPort < n.Media.LastPort, "media.last_port", "choose a port above media.first_port, %d", n.Media.FirstPort)
 	c.require(n.SIP.Port < n.Media.FirstPort || n.SIP.Port > n.Media.LastPort, "sip.port",

@@ -41,6 +41,12 @@ type Node struct {
 // SeatsDir is where a member notes who else is one. It is beside the secret, so that it outlasts the disk of DataDir.
 func (n Node) SeatsDir() string { return filepath.Join(filepath.Dir(n.SecretFile), "seats") }
 
+// LocalCertificate returns the files that `stayline cluster up` makes beside the secret, for servers that name no others.
+func (n Node) LocalCertificate() (cert, key string) {
+	stem := filepath.Join(filepath.Dir(n.SecretFile), "local-sip")
+	return stem + ".crt", stem + ".key"
+}
+
 // Member names a node of the store.
 type Member struct {
 	Name     ident.NodeName `yaml:"name"`
@@ -85,6 +91,7 @@ type Addresses struct {
 type SIP struct {
 	Port    uint16 `yaml:"port,omitempty"`     // UDP and TCP: 5060.
 	TLSPort uint16 `yaml:"tls_port,omitempty"` // 5061; open only with a certificate.
+	WSSPort uint16 `yaml:"wss_port,omitempty"` // Secure WebSocket: 7443; likewise.
 	TLSCert string `yaml:"tls_cert,omitempty"`
 	TLSKey  string `yaml:"tls_key,omitempty"`
 	TLSCA   string `yaml:"tls_ca,omitempty"` // Roots for trunks' certificates; the system's if empty.

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 // The defaults that other packages name.
 const (
 	DefaultLease    = 30 * time.Millisecond
+	DefaultWSSPort  = 7443
 	DefaultSIPPort  = 5060
 	DefaultMaxCalls = 4000
 	// DefaultPort is the first of a node's ports, where a command is given only an IP address.
@@ -44,6 +46,11 @@ func Load(path string) (Node, error) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
 	}
+	if cert, key := node.LocalCertificate(); node.Server && node.SIP.TLSCert == "" {
+		if _, err := os.Stat(cert); err == nil {
+			node.SIP.TLSCert, node.SIP.TLSKey = cert, key
+		}
+	}
 	return node, nil
 }
 
@@ -53,6 +60,11 @@ func (n Node) WithDefaults() Node {
 	n.KernelGate = cmp.Or(n.KernelGate, GateRequired)
 	n.SIP.Port = cmp.Or(n.SIP.Port, DefaultSIPPort)
 	n.SIP.TLSPort = cmp.Or(n.SIP.TLSPort, 5061)
+	for port := uint16(DefaultWSSPort); n.SIP.WSSPort == 0; port++ {
+		if port != n.SIP.Port && port != n.SIP.TLSPort {
+			n.SIP.WSSPort = port
+		}
+	}
 	n.Media.FirstPort = cmp.Or(n.Media.FirstPort, 10000)
 	n.Media.LastPort = cmp.Or(n.Media.LastPort, 32767)
 	n.MaxCalls = cmp.Or(n.MaxCalls, DefaultMaxCalls)

@@ -6,7 +6,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 

@@ -135,8 +135,12 @@ func (l *layout) provisioned() map[netip.Addr]bool {
 
 func (l *layout) service(server, slot int, transport scenario.Transport) netip.AddrPort {
 	port := cmp.Or(l.Port, 5060)
-	if transport == scenario.TLS {
+	switch transport {
+	case scenario.TLS:
 		port = cmp.Or(l.TLSPort, 5061)
+	case scenario.WSS:
+		port = 7443
+	case scenario.UDP, scenario.TCP:
 	}
 	return netip.AddrPortFrom(scenario.Phone{Server: server, Slot: slot}.Address(l.Servers), port)
 }

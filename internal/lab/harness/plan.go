@@ -112,8 +112,10 @@ func (h *harness) plan(ctx context.Context) ([]config.Node, error) {
 			h.layout.Servers = append(h.layout.Servers, site.Server{Name: node.Name, Addresses: node.Addresses.Own})
 		}
 	}
-	return nodes, writeCertificate(sip.TLSCert, sip.TLSKey)
+	return nodes, localcluster.WriteCertificate(sip.TLSCert, sip.TLSKey, tlsName)
 }
+
+const tlsName = "sip.lab.test"
 
 // PlaceOnHosts moves nodes that were planned for loopback to the hosts of the lab's network.
 func PlaceOnHosts(nodes []config.Node) {

@@ -43,6 +43,7 @@ const (
 	UDP Transport = "udp"
 	TCP Transport = "tcp"
 	TLS Transport = "tls"
+	WSS Transport = "wss"
 )
 
 // Phone is one device on one extension.
@@ -139,7 +140,7 @@ func neediest(lacking []float64, weight float64) int {
 func (p *Population) addPhones(random *rand.Rand) {
 	s := p.scenario
 	servers := deal(s.Phones, s.ServerSkew.Weights(s.Servers), random)
-	transports := NewPicker([]float64{s.Transports.UDP, s.Transports.TCP, s.Transports.TLS})
+	transports := NewPicker([]float64{s.Transports.UDP, s.Transports.TCP, s.Transports.TLS, s.Transports.WSS})
 	callWeights := s.TenantCallSkew.Weights(s.Tenants)
 	least := min(2, s.Phones/s.Tenants) // So that the smallest tenant can make an internal call.
 	for t, extra := range apportion(s.Phones-least*s.Tenants, s.TenantSkew.Weights(s.Tenants)) {
@@ -150,7 +151,7 @@ func (p *Population) addPhones(random *rand.Rand) {
 			phone := Phone{
 				Index: i, Tenant: t, Extension: strconv.Itoa(1000 + n), Password: password(random),
 				Direct: publicNumber(directArea, i), Server: servers[i], SecondServer: -1, Slot: random.IntN(1 << 16),
-				Transport: []Transport{UDP, TCP, TLS}[transports.Pick(random)],
+				Transport: []Transport{UDP, TCP, TLS, WSS}[transports.Pick(random)],
 				NAT:       random.Float64() < s.NATShare, SRTP: random.Float64() < s.SRTPShare,
 				RTT: s.Network.EndpointRTT.Draw(random).Duration(), Quirks: s.Quirks.draw(random),
 			}

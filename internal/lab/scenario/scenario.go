@@ -128,6 +128,7 @@ type Transports struct {
 	UDP float64 `yaml:"udp"`
 	TCP float64 `yaml:"tcp"`
 	TLS float64 `yaml:"tls"`
+	WSS float64 `yaml:"wss"`
 }
 
 // CallLength is the distribution of answered calls' lengths.

@@ -60,7 +60,7 @@ func (e *Emitted) needsLease(frame network.Frame) bool {
 	if frame.From.Addr() != node.Endpoint.Addr() {
 		return service
 	}
-	sip := from == node.SIP.Port || from == node.SIP.TLSPort
+	sip := from == node.SIP.Port || from == node.SIP.TLSPort || from == node.SIP.WSSPort
 	audio := frame.Protocol == "udp" && from >= node.Media.FirstPort && from <= node.Media.LastPort
 	return service && (sip || audio) || frame.To.Port() == node.Endpoint.For(ident.MediaLink).Port()
 }

@@ -39,6 +39,9 @@ func (e *exam) ports() bool {
 		// The service addresses are not here yet, but a program that listens on all addresses shows on this one.
 		sip := netip.AddrPortFrom(e.node.Endpoint.Addr(), e.node.SIP.Port)
 		errs = append(errs, tryPort("udp", sip), tryPort("tcp", sip))
+		if ports := e.node.SIP; ports.TLSCert != "" {
+			errs = append(errs, tryPort("tcp", netip.AddrPortFrom(sip.Addr(), ports.TLSPort)), tryPort("tcp", netip.AddrPortFrom(sip.Addr(), ports.WSSPort)))
+		}
 	}
 	switch err := errors.Join(errs...); {
 	case errors.Is(err, syscall.EADDRNOTAVAIL):

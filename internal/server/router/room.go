@@ -4,7 +4,6 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/cluster/peer"
-	"stayline/internal/sip"
 )
 
 const (

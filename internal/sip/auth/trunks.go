@@ -56,7 +56,7 @@ func (g *Guard) trunkAt(dir directory.Directory, request *sipgo.Request, flow si
 
 func (g *Guard) fit(trunk *directory.Trunk, flow sip.Flow) int {
 	transport := sip.ParseTransport(trunk.Transport)
-	if transport.Secure() && !flow.Transport.Secure() {
+	if transport.Secure() && !flow.Transport.Secure() || flow.Transport == sip.WSS { // Any page can open a WebSocket from its visitor's address.
 		return fitsNot
 	}
 	hosts := g.hosts[trunk.Name]

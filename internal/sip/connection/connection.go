@@ -1,4 +1,4 @@
-// Package connection is one TCP or TLS connection that outlives its server, as a machine without a socket, a clock or
+// Package connection is one TCP, TLS or WebSocket connection that outlives its server, as a machine without a socket, a clock or
 // a goroutine. Package transport tells it what the kernel and the backups do, and does what it says.
 //
 //	New ────┐

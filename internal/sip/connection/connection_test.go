@@ -11,7 +11,7 @@ import (
 
 func request(method sipgo.RequestMethod, packet sip.Packet) Message {
 	packet.Data = []byte(method)
-	return Message{packet, sip.Label{Transaction: sip.Transaction{Method: method}}}
+	return Message{Packet: packet, Label: sip.Label{Transaction: sip.Transaction{Method: method}}}
 }
 
 func (w *world) write(message Message) {

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/tlsrecord"
 	"stayline/internal/sip/txn"
+	"stayline/internal/sip/websocket"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 type input struct {
 	// unread is the start of the next message.
 	unread []byte
+	// frames follows unread on a WebSocket, and is otherwise nil.
+	frames *websocket.State
 	// unhandled are the messages that a crash might lose, oldest first: requests that have had no response, and
 	// anything else that has only just come. Nobody repeats a message on a connection, so the next holder passes these
 	// on again. They may have been handled, and then look like retransmissions.
@@ -56,17 +59,18 @@ func (d delivery) lives() (here, atHeir time.Duration) {
 	return handleTime, repeatTime
 }
 
-// Reading is where the reader stands. Each byte before Offset has been passed on, or is in TLS or Unread.
+// Reading is where the reader stands. Each byte before Offset has been passed on, or is in one of the other fields.
 type Reading struct {
-	Offset uint32
-	TLS    tlsrecord.State // It lacks Out.
-	Unread []byte
+	Offset    uint32
+	TLS       tlsrecord.State // It lacks Out.
+	WebSocket *websocket.State
+	Unread    []byte
 }
 
 // Read takes the reader's new position.
 func (m *Machine) Read(at Reading) {
 	m.marks.stale = m.marks.stale || at.Offset != m.tcp.Next.Receive
-	if m.tcp.Next.Receive, m.in.unread = at.Offset, at.Unread; m.tls != nil {
+	if m.tcp.Next.Receive, m.in.unread, m.in.frames = at.Offset, at.Unread, at.WebSocket; m.tls != nil {
 		at.TLS.Out = m.tls.Out
 		*m.tls = at.TLS
 	}

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"
 	"stayline/internal/sip/txn"
+	"stayline/internal/sip/websocket"
 )
 
 // maxMark holds all that may be on its way to a peer, maxUnhandled and half a message.
@@ -31,6 +32,8 @@ type Mark struct {
 	Unhandled []Repeated       `cbor:"5,keyasint,omitempty"`
 	// Unread follows Unhandled, and may end in the middle of a message.
 	Unread []byte `cbor:"6,keyasint,omitempty"`
+	// WebSocket follows Unread, whose messages have left their frames.
+	WebSocket *websocket.State `cbor:"160,keyasint,omitzero" level:"2"`
 	// Stored and Kept give the peer's Standing.
 	Stored bool    `cbor:"7,keyasint,omitempty"`
 	Kept   bool    `cbor:"8,keyasint,omitempty"`
@@ -100,7 +103,7 @@ func (m *Machine) Mark(now clock.Boot) (mark Mark, made bool) {
 	}
 	m.marks.made, m.marks.stale = true, false
 	mark = Mark{
-		TCP: m.tcp.At(m.tcp.Next, m.tcp.Unacknowledged).After(now.Sub(m.opened)), TLS: m.tls, Unread: m.in.unread,
+		TCP: m.tcp.At(m.tcp.Next, m.tcp.Unacknowledged).After(now.Sub(m.opened)), TLS: m.tls, Unread: m.in.unread, WebSocket: m.in.frames,
 		Stored: m.standing == Bound, Kept: m.standing != Stranger, Urge: m.marks.urge,
 		Calls: callsOf(m.out.unacknowledged()), Replaced: m.watch.replaced || m.spared(),
 		Quiet: now.Sub(m.in.heard), HoldsBack: m.held.peer == doubtful || m.held.peer == stalled,
@@ -155,7 +158,7 @@ func (m *Machine) Adopt(now clock.Boot, mark Mark, age time.Duration) {
 			m.in.unread, m.held.inherited = append(m.in.unread, message.Data...), append(m.held.inherited, now.Add(message.Life-txn.Timeout-age))
 		}
 	}
-	m.in.unread = append(m.in.unread, mark.Unread...)
+	m.in.unread, m.in.frames = append(m.in.unread, mark.Unread...), mark.WebSocket
 	if len(mark.TCP.Unacknowledged) > 0 {
 		owed := flight{end: mark.TCP.Next.Send}
 		for _, call := range mark.Calls {

@@ -78,7 +78,7 @@ func label(line string, status int) sip.Label {
 }
 
 func (w *world) enqueue(line string, status int) {
-	w.Enqueue(Message{sip.Packet{Data: []byte(line), Call: ident.CallID(line)}, label(line, status)})
+	w.Enqueue(Message{Packet: sip.Packet{Data: []byte(line), Call: ident.CallID(line)}, Label: label(line, status)})
 }
 
 func (w *world) peerAsks() {

@@ -22,6 +22,8 @@ const (
 type Message struct {
 	sip.Packet
 	Label sip.Label
+	// Framed says that Data is one of WebSocket's control frames.
+	Framed bool
 }
 
 // ServesCall tells a message that only a phone or a carrier is ever sent.

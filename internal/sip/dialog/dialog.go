@@ -173,6 +173,8 @@ func (d *Dialog) Contact(o Origin) string {
 		return "<sip:call@" + o.Address.String() + ">"
 	case o.Transport.Secure() && (d.Secure || strings.HasPrefix(d.hop(), "sips:")):
 		return "<sips:call@" + o.Address.String() + ">"
+	case o.Transport == sip.WSS && !strings.EqualFold(d.NextHop().Transport, "wss"): // RFC 7118 §5.2 has only ws, but an end that writes wss takes ws for plain.
+		return "<sip:call@" + o.Address.String() + ";transport=ws>"
 	}
 	return "<sip:call@" + o.Address.String() + ";transport=" + strings.ToLower(o.Transport.String()) + ">"
 }

@@ -8,7 +8,6 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/ledger"
-	"stayline/internal/sip"
 	"stayline/internal/store"
 )
 

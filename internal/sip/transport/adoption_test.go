@@ -212,11 +212,14 @@ func (r *crashRig) connect(name string, secure *tls.Config) *crashPhone {
 }
 
 func (r *crashRig) newPhone(name string, secure *tls.Config) *crashPhone {
-	p := r.connect(name, secure)
+	return r.connect(name, secure).register()
+}
+
+func (p *crashPhone) register() *crashPhone {
 	p.send(p.Register())
 	request := p.awaitRequest()
 	p.flow = request.flow
-	r.Sequence(p.flow)
+	p.r.Sequence(p.flow)
 	p.answer(request)
 	p.wantStatus(200)
 	return p
@@ -261,7 +264,9 @@ func (p *crashPhone) notice(text string) sip.Packet {
 
 func (p *crashPhone) want(text string) {
 	p.t.Helper()
-	if data, err := p.next(patience); !bytes.Contains(data, []byte(text)) {
+	if data, err := p.next(patience); bytes.HasPrefix(data, []byte("SIP/2.0 100 ")) && !strings.Contains(text, "Trying") {
+		p.want(text) // The test was slow to answer.
+	} else if !bytes.Contains(data, []byte(text)) {
 		p.t.Fatalf("%s: got %.80q, %v, want %q", p.name, data, err, text)
 	}
 }

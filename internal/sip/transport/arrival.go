@@ -104,6 +104,11 @@ func (a *arrival) serve(c *stream, secure *tlsrecord.Conn) (wanted bool) {
 	if unsent > 0 {
 		c.writer.launch()
 	}
+	if a.WebSocket != nil {
+		if c.reader.frames = new(*a.WebSocket); a.WebSocket.Pong != nil {
+			c.writer.control(a.WebSocket.Pong)
+		}
+	}
 	if c.writer.start(); c.state.Suspected() {
 		c.writer.pong()
 		watchForBackOff(c, uint32(unsent))

@@ -20,7 +20,7 @@ const (
 )
 
 // entryCost is the work that a phone's first step brings with it, in the valve's units.
-var entryCost = [...]int{sip.UDP: 1, sip.TCP: 4, sip.TLS: 8}
+var entryCost = [...]int{sip.UDP: 1, sip.TCP: 4, sip.TLS: 8, sip.WSS: 9}
 
 var registerLine = []byte("REGISTER ")
 

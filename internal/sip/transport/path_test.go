@@ -76,7 +76,7 @@ func (p *path) forward() {
 		}
 		tcp := packet[20:]
 		s := segment{port: be.Uint16(tcp), syn: tcp[13]&2 != 0, offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
-		if to := be.Uint16(tcp[2:]); s.port == sipPort || s.port == tlsPort || to == carrierPort {
+		if to := be.Uint16(tcp[2:]); s.port == sipPort || s.port == tlsPort || s.port == wssPort || to == carrierPort {
 			s.port, s.toPhone = to, true
 		}
 		if p.passes(s) {

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/sip"
 	"stayline/internal/sip/connection"
+	"stayline/internal/sip/websocket"
 )
 
 const (
@@ -29,6 +29,8 @@ type reader struct {
 	unread []byte
 	lines  int  // Line ends since the last message.
 	timed  bool // The deadline for the rest of a message or a TLS record runs.
+	// frames lies between TLS and unread. It is nil unless the stream is a WebSocket.
+	frames *websocket.State
 }
 
 // run reads until the connection ends or is frozen.
@@ -51,7 +53,15 @@ func (r *reader) position() connection.Reading {
 	if r.stream.secure != nil {
 		at.TLS = r.stream.secure.Input()
 	}
+	if r.frames != nil {
+		at.WebSocket = new(*r.frames)
+	}
 	return at
+}
+
+// halfway reports whether bytes have been read from the socket that have not been passed on.
+func (r *reader) halfway() bool {
+	return len(r.unread) > 0 || r.stream.secure.Buffered() || r.frames.Buffered()
 }
 
 // note tells the machine where the reader stands, and then answers so many keep-alives. Their mark thus covers them.
@@ -69,7 +79,7 @@ func (r *reader) note(pongs int) {
 // fill reads from the socket at most once.
 func (r *reader) fill() (err error) {
 	c := r.stream
-	switch halfway := len(r.unread) > 0 || c.secure.Buffered(); {
+	switch halfway := r.halfway(); {
 	case halfway && !r.timed:
 		r.timed = true
 		_ = c.wire.SetReadDeadline(time.Now().Add(messageTimeout))
@@ -77,7 +87,11 @@ func (r *reader) fill() (err error) {
 		r.clearDeadline()
 	}
 	if c.secure != nil {
-		r.unread, err = c.secure.Receive(r.unread)
+		text := &r.unread
+		if r.frames != nil {
+			text = &r.frames.Partial
+		}
+		*text, err = c.secure.Receive(*text)
 		return err
 	}
 	if cap(r.unread)-len(r.unread) < leastRead {
@@ -98,11 +112,14 @@ func (r *reader) deliver() error {
 			// The next message's start is unknown, so the connection ends, once the refusal has had time to leave.
 			c.wire.ending.Store(true)
 			c.site.t.refuse(fault, c.flow)
-			_ = c.wire.SetReadDeadline(time.Now().Add(time.Second))
-			_, _ = io.CopyN(io.Discard, c.wire, 1<<20)
+			c.wire.linger()
+			return err
 		}
 		if size == 0 {
-			return err
+			if took, err := r.unframe(); !took {
+				return err
+			}
+			continue
 		}
 		data := r.unread[:size:size]
 		r.unread, r.lines = r.unread[size:], 0
@@ -118,7 +135,7 @@ func (r *reader) receive(data []byte) {
 		c.noteFlushed(0)
 		return
 	}
-	label, at, now := sip.LabelOf(message), c.wire.receipt.arrival(len(r.unread) > 0 || c.secure.Buffered()), clock.BootNow()
+	label, at, now := sip.LabelOf(message), c.wire.receipt.arrival(r.halfway()), clock.BootNow()
 	c.noteFlushed(restTime)
 	if c.notePassing(label); label.Requests(sipgo.REGISTER) {
 		c.wire.unanswered.Store(false) // It is our turn, however soon the answer is queued.

@@ -82,7 +82,7 @@ func (r *rig) hold(ip netip.Addr, epoch ident.Epoch) {
 
 func idleRig(t *testing.T, cfg Config) *rig {
 	r := &rig{t: t, arrivals: make(chan input, 4096), failures: make(chan sip.Packet, 4096)}
-	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.Log = sipPort, tlsPort, slog.New(slog.DiscardHandler)
+	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.SIP.WSSPort, cfg.Log = sipPort, tlsPort, wssPort, slog.New(slog.DiscardHandler)
 	if cfg.Gate == nil {
 		cfg.Gate = r
 	}

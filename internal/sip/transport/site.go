@@ -97,6 +97,7 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 	s.listen(sip.TCP, s.local)
 	if t.tls.server != nil {
 		s.listen(sip.TLS, netip.AddrPortFrom(ip, t.cfg.SIP.TLSPort))
+		s.listen(sip.WSS, netip.AddrPortFrom(ip, t.cfg.SIP.WSSPort))
 	}
 	return s, nil
 }
@@ -206,7 +207,9 @@ func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 	listener, err := s.bind(local)
 	s.t.group.Go(func() {
 		for try := 1; err != nil; try++ {
-			s.unbound.Store(transport, err)
+			if transport != sip.WSS { // Its port opens unasked, so another program that has it must not cost phones their server.
+				s.unbound.Store(transport, err)
+			}
 			if try == warnAfterTries {
 				s.t.cfg.Log.Warn("cannot listen for SIP connections yet; trying on", "address", local, "error", err)
 			}

@@ -85,7 +85,7 @@ func (c *stream) serveAccepted() {
 	_ = c.wire.SetDeadline(time.Now().Add(messageTimeout))
 	if !c.flow.Transport.Secure() {
 		c.serve(nil)
-	} else if conn, err := c.site.t.tls.accept(c.wire, c.site.t.quota.expects(c.flow.Remote.Addr())); err == nil {
+	} else if conn, err := c.site.t.tls.accept(c.wire, c.site.t.quota.expects(c.flow.Remote.Addr())); err == nil && (c.flow.Transport != sip.WSS || c.upgrade(conn)) {
 		c.serve(conn)
 	} else {
 		c.close()
@@ -138,6 +138,7 @@ func (c *stream) serve(secure *tlsrecord.Conn) {
 	}
 	c.mu.Lock()
 	if c.secure = secure; c.state.Open(clock.BootNow(), c.wire.endHandshake(), keys, c.dialled) {
+		c.state.Read(c.reader.position())
 		c.watch.timer = time.AfterFunc(connection.SilenceLimit, c.watch.check)
 	}
 	c.writer.start()

@@ -16,6 +16,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
@@ -36,7 +37,7 @@ var (
 		Name: "stayline_sip_unsent_total", Help: "SIP messages not sent, by reason: gate, address, socket or connection.",
 	}, []string{"reason"})
 	connections = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "stayline_sip_connections", Help: "Open TCP and TLS connections.",
+		Name: "stayline_sip_connections", Help: "Open TCP, TLS and WebSocket connections.",
 	})
 	shed = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stayline_sip_connections_shed_total", Help: "Connections refused or closed at a limit.",
@@ -84,7 +85,9 @@ type Config struct {
 	IsCarrier func(flow sip.Flow) bool
 	// Listens, if set, reports whether a carrier's host is known to take connections from us.
 	Listens func(host netip.Addr) bool
-	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.
+	// Level, if set, returns the cluster's.
+	Level func() level.Level
+	// MaxConnections bounds connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate
 	// OnMessage gets each message with the time of its arrival at the machine. It alone may block, for a message on a

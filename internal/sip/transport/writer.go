@@ -10,6 +10,7 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/connection"
 	"stayline/internal/sip/tlsrecord"
+	"stayline/internal/sip/websocket"
 )
 
 // writeTimeout is how long a peer may take nothing before its connection is closed.
@@ -53,12 +54,18 @@ func (w *writer) start() {
 	c := w.stream
 	if w.owesPong && (c.wire.hush.over.Load() || !c.state.Registering()) {
 		w.owesPong = false
-		if c.state.Enqueue(connection.Message{Packet: sip.Packet{Flow: c.flow, Data: pong}}) == connection.Overflowed {
-			c.site.t.group.Go(c.close)
-		}
+		w.own(connection.Message{Packet: sip.Packet{Data: pong}})
 	}
 	if w.done == nil && c.state.Writable() {
 		w.launch()
+	}
+}
+
+// own queues a message of the transport's own. It is called with the lock held.
+func (w *writer) own(message connection.Message) {
+	c := w.stream
+	if message.Flow = c.flow; c.state.Enqueue(message) == connection.Overflowed {
+		c.site.t.group.Go(c.close)
 	}
 }
 
@@ -117,6 +124,9 @@ func grantsRegister(message connection.Message) bool {
 func seal(secure *tlsrecord.Conn, messages []connection.Message) (data []byte, keys tlsrecord.Keys, err error) {
 	for _, message := range messages {
 		piece := message.Data
+		if message.Flow.Transport == sip.WSS && !message.Framed {
+			piece = websocket.Frame(piece)
+		}
 		if secure != nil {
 			if piece, err = secure.Seal(piece); err != nil {
 				return nil, keys, err

@@ -29,13 +29,15 @@ type Dialling struct {
 	To   netip.AddrPort
 	TLS  *tls.Config // Nil for TCP.
 	RTT  time.Duration
+	// WebSocket frames the messages as a browser does.
+	WebSocket bool
 
 	Opened  func(local netip.AddrPort)
 	Receive func(message []byte) // Nil for a keep-alive's answer.
 	Broken  func()
 }
 
-// Connection is a TCP or TLS connection, from the first SYN on.
+// Connection is a TCP, TLS or WebSocket connection, from the first SYN on.
 type Connection struct {
 	network  *Network
 	dialling Dialling
@@ -53,6 +55,9 @@ func (n *Network) Dial(dialling Dialling) *Connection {
 	handshakes := dialling.RTT
 	if dialling.TLS != nil {
 		handshakes *= 2
+	}
+	if dialling.WebSocket {
+		handshakes += dialling.RTT
 	}
 	n.loop.After(handshakes, func() {
 		n.readers.Go(func() {
@@ -89,13 +94,20 @@ func (c *Connection) serve(ctx context.Context) {
 			return
 		}
 	}
+	reader := bufio.NewReaderSize(stream, 1024)
+	next := func() ([]byte, error) { return readMessage(reader) }
+	if c.dialling.WebSocket {
+		framed := webSocket{stream}
+		if stream, next = framed, framed.next; framed.open(c.dialling.To) != nil {
+			return
+		}
+	}
 	c.post(func() {
 		c.tcp, c.stream = tcp, stream
 		c.dialling.Opened(tcp.LocalAddr().(*net.TCPAddr).AddrPort())
 	})
-	reader := bufio.NewReaderSize(stream, 1024)
 	for {
-		message, err := readMessage(reader)
+		message, err := next()
 		if err != nil {
 			return
 		}

@@ -21,7 +21,7 @@ const (
 	slowReconnectFrom, slowReconnectTo = 30 * time.Second, 90 * time.Second
 )
 
-// stream is a TCP or TLS flow, through all its connections.
+// stream is a TCP, TLS or WebSocket flow, through all its connections.
 type stream struct {
 	phone     *Phone
 	server    netip.AddrPort
@@ -60,8 +60,8 @@ func (s *stream) connect() {
 	dialling := link.Dialling{
 		From: p.site.Host.Address, To: s.server, RTT: p.Habits.RTT, Opened: s.opened, Receive: s.receive, Broken: s.broken,
 	}
-	if s.transport == scenario.TLS {
-		dialling.TLS = p.site.TLS(s.server.Addr())
+	if s.transport != scenario.TCP {
+		dialling.TLS, dialling.WebSocket = p.site.TLS(s.server.Addr()), s.transport == scenario.WSS
 	}
 	s.connection = p.site.Network.Dial(dialling)
 }

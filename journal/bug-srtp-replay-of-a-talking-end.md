@@ -35,7 +35,6 @@ To drop the first condition would put a round trip into every packet's way, and 
 
 A note leaves within 3 ms of its packet, so after a crash the window here is one packet of each stream. After a cut it is what the holder accepted until its lease ended, and the argument allows no less.
 
-**What is left beyond that.** The argument counts any survivor, and the notes go to two. If the holder and its witnesses are lost together, or no answer comes in 20 ms, the heir has the stored position until a note arrives or the end speaks.
-Notes to all servers would close that, at the cost of a message for each server with every packet.
+**What is left beyond that.** The argument counts any survivor, and the notes go to two. If the holder and its witnesses are lost together, or no answer comes in 20 ms, the heir had only the stored position. [The other servers now take turns at a further note](bug-srtp-replay-without-witnesses.md).
 
 **Test.** `TestNothingOfATalkingEndCanBeReplayedAtAnHeir`.

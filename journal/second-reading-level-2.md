@@ -29,7 +29,7 @@ It read the removed and changed lines, and only some of the new tests. It ran no
 The window of 0.3 s is for a phone that takes NOTIFYs. For one that asked for none it is the first 4 s.
 
 **[SRTP](bug-srtp-replay-of-a-talking-end.md): it holds for what it states,** which is whatever was accepted after the holder's last message to a survivor. A note sent ahead of its packet would make that less than the present 3 ms.
-It does not cover lost witnesses, which the manual had as a caveat. That is [an open bug](bug-srtp-replay-without-witnesses.md).
+It does not cover lost witnesses, which the manual had as a caveat. That was [a bug of its own](bug-srtp-replay-without-witnesses.md).
 
 **The first of the [known errors](../docs/call-records.md#known-errors) has no proof.** It is [an open bug](bug-lost-bye-billed-long.md) too.
 

@@ -72,6 +72,7 @@ type Relay struct {
 	prober     prober
 	hunger     starvation
 	witness    secure.Witness
+	samples    secure.Witness // Apart, since the whole cluster's would crowd out the witness's notes.
 	stop       context.CancelFunc
 	stopped    chan struct{}
 
@@ -88,7 +89,7 @@ type Relay struct {
 	mu        sync.Mutex
 	closed    bool
 	view      *cluster.View
-	witnesses map[netip.Addr]witnesses
+	witnesses map[netip.Addr]pair
 	tenures   map[netip.Addr]tenure
 	lapsed    map[ident.Incarnation]bool     // See Await.
 	loans     map[netip.Addr]loan            // See Lend.

@@ -23,7 +23,7 @@ type place struct {
 	// inherited says that its heir has yet to write itself in, and may still be relaying as a standby, under the epoch before.
 	inherited bool
 	handover  handover
-	witnesses [2]link.Peer
+	witnesses witnesses
 }
 
 // routes is what packets need to know of the cluster. It is never changed once published.
@@ -52,7 +52,7 @@ func (r *Relay) publishRoutes() {
 		places[ip] = cmp.Or(places[ip], &place{})
 		places[ip].tenure, next.standsIn = t, next.standsIn || t.until != 0
 		if chosen, found := r.witnesses[ip]; found {
-			places[ip].witnesses = [2]link.Peer{next.peer(cmp.Or(t.heir, chosen[0])), next.peer(chosen[1])}
+			places[ip].witnesses = next.witnesses(pair{cmp.Or(t.heir, chosen[0]), chosen[1]})
 		}
 	}
 	next.places, next.own = engine.NewByIP(places), ownPortsOf(&r.config, r.view, maps.Keys(places))

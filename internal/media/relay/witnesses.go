@@ -10,14 +10,16 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 	"stayline/internal/cluster"
+	"stayline/internal/media"
 	"stayline/internal/media/link"
 	"stayline/internal/media/secure"
 )
 
 // An end's SRTP position is saved only every few minutes, and what came since must not be accepted again after a move. So
 // the holder sends a note of each packet to the address's likely heir, and with several sites to a second witness, so that one is near and one far.
+// In case those are lost with it, each note also goes as a sample to one of the other servers, which take turns.
 //
-// A new holder asks all servers for their notes. Unless it was a witness itself, the end's packets wait for an answer.
+// A new holder asks all servers for their notes. Unless it was a witness itself, the end's packets wait for a witness's answer.
 const (
 	// answerTime bounds that wait, for when no witness is left.
 	answerTime = 20 * time.Millisecond
@@ -26,13 +28,30 @@ const (
 	querySize = 16 // The asker's incarnation, and the end's name.
 )
 
-type witnesses [2]ident.Incarnation
+// pair names an address's witnesses. The second may be 0.
+type pair [2]ident.Incarnation
+
+// witnesses is where an address's notes go.
+type witnesses struct {
+	always [2]link.Peer
+	inTurn []link.Peer
+}
+
+func (r *routes) witnesses(chosen pair) witnesses {
+	all := witnesses{always: [2]link.Peer{r.peer(chosen[0]), r.peer(chosen[1])}}
+	for _, inc := range slices.Sorted(maps.Keys(r.view.Servers)) {
+		if other := r.peer(inc); other.Incarnation != 0 && !slices.Contains(chosen[:], inc) {
+			all.inTurn = append(all.inTurn, other)
+		}
+	}
+	return all
+}
 
 // chooseWitnesses runs at each sweep, since a takeover should not wait for it.
 func (r *Relay) chooseWitnesses() {
 	view, self := r.routes.Load().view, r.config.Incarnation
 	others := slices.DeleteFunc(view.SortedServers(), func(s cluster.Server) bool { return s.Fenced || s.Incarnation == self })
-	chosen := map[netip.Addr]witnesses{}
+	chosen := map[netip.Addr]pair{}
 	if view.Level >= level.Two && len(others) > 0 {
 		here := view.Servers[self].Place
 		next := func(role cluster.Role) cluster.Server { // Each server takes the one after it, which spreads the work.
@@ -49,13 +68,13 @@ func (r *Relay) chooseWitnesses() {
 			if i := slices.IndexFunc(heirs, func(h cluster.Heir) bool { return h.IP == ip }); i >= 0 {
 				heir = view.Servers[heirs[i].To]
 			}
-			pair := witnesses{heir.Incarnation}
+			two := pair{heir.Incarnation}
 			for _, second := range [...]cluster.Server{near, far} {
 				if cluster.AsHeir.Rank(here, second.Place) != cluster.AsHeir.Rank(here, heir.Place) {
-					pair[1] = second.Incarnation
+					two[1] = second.Incarnation
 				}
 			}
-			chosen[ip] = pair
+			chosen[ip] = two
 		}
 	}
 	r.mu.Lock()
@@ -69,12 +88,34 @@ func (r *Relay) chooseWitnesses() {
 // tellWitnesses follows each SRTP or SRTCP packet that is accepted.
 func (a *anchor) tellWitnesses(w *worker) {
 	note := secure.Note{End: a.srtp.name, Position: a.srtp.in.Latest()}
-	entry := link.Entry{Kind: link.Note, To: a.at, From: a.at, Data: note.Append(w.note[:0])}
-	for _, to := range w.routes.place(a.at.Addr()).witnesses {
+	to := &w.routes.place(a.at.Addr()).witnesses
+	w.sendNote(&note, a.at, to.always[:]...)
+	if others := uint64(len(to.inTurn)); others > 0 {
+		note.Sample = true
+		w.sendNote(&note, a.at, to.inTurn[(note.Position.Index+uint64(note.Position.RTCP))%others])
+	}
+}
+
+func (w *worker) sendNote(note *secure.Note, anchor netip.AddrPort, servers ...link.Peer) {
+	entry := link.Entry{Kind: link.Note, To: anchor, From: anchor, Data: note.Append(w.note[:0])}
+	for _, to := range servers {
 		if to.Incarnation != 0 {
 			w.servers.Send(to, &entry)
 		}
 	}
+}
+
+// notesOn returns all that this server knows of an end, and when it last had a note as its witness. The samples come first,
+// since any other note ends a new holder's wait.
+func (r *Relay) notesOn(name secure.EndName) (notes []secure.Note, witnessed time.Duration) {
+	for _, kept := range [...]*secure.Witness{&r.samples, &r.witness} {
+		var streams []media.Position
+		streams, witnessed = kept.Recall(name)
+		for _, position := range streams {
+			notes = append(notes, secure.Note{End: name, Position: position, Sample: kept == &r.samples})
+		}
+	}
+	return notes, witnessed
 }
 
 // takeNote takes one that a holder has sent, or a witness's answer.
@@ -83,13 +124,18 @@ func (w *worker) takeNote(e *link.Entry) {
 	if !ok {
 		return
 	}
-	w.relay.witness.Keep(note, w.now)
+	if note.Sample {
+		w.relay.samples.Keep(note, w.now)
+	} else {
+		w.relay.witness.Keep(note, w.now)
+	}
 	if a := w.relay.anchors.Get(e.To); a != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		if a.srtp != nil && a.srtp.name == note.End {
-			a.catchUp(note)
-			a.unsureUntil = 0
+			if a.catchUp(note); !note.Sample {
+				a.unsureUntil = 0
+			}
 		}
 	}
 }
@@ -108,13 +154,13 @@ func (r *Relay) recall(a *anchor) {
 	if a.srtp == nil || r.view.Level < level.Two || a.allocated && a.spec.Learnt.Received.Key == 0 {
 		return
 	}
-	streams, at := r.witness.Recall(a.srtp.name)
-	for _, position := range streams {
-		a.catchUp(secure.Note{Position: position})
+	notes, at := r.notesOn(a.srtp.name)
+	for _, note := range notes {
+		a.catchUp(note)
 	}
 	select {
 	case r.queries <- a:
-		if streams == nil || r.now()-at > freshNote {
+		if at == 0 || r.now()-at > freshNote {
 			a.unsureUntil = r.now() + idleWait + answerTime
 		}
 	default:
@@ -146,10 +192,8 @@ func (w *worker) answerQuery(e *link.Entry) {
 		return
 	}
 	to, name := w.routes.peer(ident.Incarnation(binary.BigEndian.Uint64(e.Data))), secure.EndName(binary.BigEndian.Uint64(e.Data[8:]))
-	streams, _ := w.relay.witness.Recall(name)
-	for _, position := range streams {
-		if note := (secure.Note{End: name, Position: position}); to.Incarnation != 0 {
-			w.servers.Send(to, &link.Entry{Kind: link.Note, To: e.To, From: e.To, Data: note.Append(w.note[:0])})
-		}
+	notes, _ := w.relay.notesOn(name)
+	for _, note := range notes {
+		w.sendNote(&note, e.To, to)
 	}
 }

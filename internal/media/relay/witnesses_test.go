@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"stayline/internal/base/level"
@@ -9,7 +10,7 @@ import (
 	"stayline/internal/media"
 )
 
-// secretCall has an end with SRTP at the first of four servers, of which the first two share a site.
+// secretCall has an end with SRTP at the first of four servers or more, of which the first two share a site.
 type secretCall struct {
 	*site
 	secret, plain *end
@@ -17,12 +18,12 @@ type secretCall struct {
 	recorded      [][]byte
 }
 
-// The other three, by their index. The last is the heir that the first expects.
+// The next three, by their index. The last is the heir that the first expects.
 const nearWitness, noWitness, farWitness = 1, 2, 3
 
-func newSecretCall(t *testing.T) *secretCall {
+func newSecretCall(t *testing.T, servers int) *secretCall {
 	c := &secretCall{site: newSteppedSite(t)}
-	for _, name := range []string{"a", "a", "b", "b"} {
+	for _, name := range append([]string{"a", "a"}, slices.Repeat([]string{"b"}, servers-2)...) {
 		inc := c.server(func(config *Config) {
 			config.Heirs = func(*cluster.View) []cluster.Heir { return []cluster.Heir{{IP: c.ip(11), To: farWitness + 1}} }
 		}).config.Incarnation
@@ -43,12 +44,27 @@ func newSecretCall(t *testing.T) *secretCall {
 		plain = c.secret.next()
 		return plain, must(phone.EncryptRTP(nil, plain, nil))
 	}
-	for range 5 {
+	c.talk(5)
+	c.secret.spec.Learnt = holder.reported(t, c.secret.spec.Anchor, func(r media.Report) bool { return r.Heard }).Learnt
+	c.talk(5) // The stored position is from before these.
+	return c
+}
+
+func (c *secretCall) talk(packets int) {
+	for range packets {
 		c.recorded = append(c.recorded, c.speak())
 	}
 	c.clock.pass(tick)
-	c.secret.spec.Learnt = holder.reported(t, c.secret.spec.Anchor, func(r media.Report) bool { return r.Heard }).Learnt
-	return c
+	c.clock.pass(tick)
+}
+
+// refuses replays packets, none of which may be heard before the end's next.
+func (c *secretCall) refuses(packets [][]byte) {
+	c.t.Helper()
+	for _, sealed := range packets {
+		c.secret.send(sealed, c.secret.spec.Anchor)
+	}
+	c.speak()
 }
 
 // speak sends the end's next packet, which must be the next that the other end hears.
@@ -90,20 +106,33 @@ func TestNothingOfATalkingEndCanBeReplayedAtAnHeir(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newSecretCall(t)
+			c := newSecretCall(t, 7)
 			c.lose(fault.lost, fault.heir)
-			for _, sealed := range c.recorded {
-				c.secret.send(sealed, c.secret.spec.Anchor)
-			}
-			c.speak()
+			c.refuses(c.recorded)
 		})
+	}
+}
+
+func TestNothingCanBeReplayedThoughTheWitnessesAreLostToo(t *testing.T) {
+	t.Parallel()
+	c := newSecretCall(t, 4)
+	c.lose([]int{0, nearWitness, farWitness}, noWitness)
+	c.refuses(c.recorded)
+}
+
+func TestEachFurtherLostServerExposesOnePacketAtMost(t *testing.T) {
+	t.Parallel()
+	for _, further := range [][]int{{4}, {5, 6}, {4, 5, 6}} {
+		c := newSecretCall(t, 7)
+		c.lose(append([]int{0, nearWitness, farWitness}, further...), noWitness)
+		c.refuses(c.recorded[:len(c.recorded)-len(further)])
 	}
 }
 
 // The witnesses cannot answer the heir's first query, and are asked again before its wait is over.
 func TestAReplayWaitsForAWitnessThatAnswersLate(t *testing.T) {
 	t.Parallel()
-	c := newSecretCall(t)
+	c := newSecretCall(t, 7)
 	mute := func(closed bool) {
 		c.all[nearWitness].gate.closed.Store(closed)
 		c.all[farWitness].gate.closed.Store(closed)
@@ -124,7 +153,7 @@ func TestAReplayWaitsForAWitnessThatAnswersLate(t *testing.T) {
 
 func TestAnEndIsHeardThoughNoWitnessIsLeft(t *testing.T) {
 	t.Parallel()
-	c := newSecretCall(t)
+	c := newSecretCall(t, 4)
 	c.lose([]int{0, nearWitness, farWitness}, noWitness)
 	c.speak()
 }

@@ -31,12 +31,14 @@ func (k Key) Name() EndName {
 type Note struct {
 	End      EndName
 	Position media.Position
+	// Sample says that it is to or from a server that is told of only some of the packets.
+	Sample bool
 }
 
 const (
 	noteSize = 45
 
-	stampsKnown, stampsErratic = 1, 2
+	stampsKnown, stampsErratic, isSample = 1, 2, 4
 )
 
 // Append encodes the note.
@@ -53,6 +55,9 @@ func (n *Note) Append(b []byte) []byte {
 	if p.Stamps.Erratic {
 		flags |= stampsErratic
 	}
+	if n.Sample {
+		flags |= isSample
+	}
 	return append(b, flags)
 }
 
@@ -68,7 +73,7 @@ func ReadNote(b []byte) (_ Note, ok bool) {
 			Spent: order.Uint64(b[16:]), Newest: order.Uint32(b[36:]), Floor: order.Uint32(b[40:]),
 			Known: b[44]&stampsKnown != 0, Erratic: b[44]&stampsErratic != 0,
 		},
-	}}, true
+	}, b[44]&isSample != 0}, true
 }
 
 // Latest returns the exact position of the stream whose packet was last accepted.

@@ -26,7 +26,7 @@ func TestALateNoteTakesNothingBack(t *testing.T) {
 	for n := range 100 {
 		packets = append(packets, must(end.EncryptRTP(nil, timed(n), nil)))
 		holder.RTP(nil, packets[n])
-		notes = append(notes, Note{1, holder.Latest()})
+		notes = append(notes, Note{End: 1, Position: holder.Latest()})
 	}
 	var witness Witness
 	witness.Keep(notes[98], 0)

@@ -23,6 +23,11 @@ A connection that has moved in a drain starts without its calls. So a silent end
 In `test/repro/history-stalled-holder-billed-long`, eight holding phones hang up in a stall of 2 s. The errors were 1.9 to 3.7 s at first, and at most 0.6 s with OPTIONS. They are now from -0.5 to 0.6 s, in one run.
 A held call costs one keep-alive, its ACK and one `getsockopt` a second, and so does a talking one. That was not timed.
 
+## A peer that is heard may still be stalled
+
+A stall was first dated from the last segment that came. Its test failed now and then, by 2.2 s: the phone had gone deaf before our delayed ACK left, so it repeated its last message after 0.2, 0.4, 0.8 and 1.7 s, and each copy counted as a sign of health.
+A BYE would have waited behind those copies. A stall is now dated from the last new byte or the last answered keep-alive. The kernel's counts of segments and of bytes tell the two apart. The case "a stall in which the phone repeats what we have" failed before.
+
 ## What it costs in precision
 
 - A holding phone that forgets its call without a BYE was billed to its last OPTIONS, and so within 0.7 s. It is now billed to its last probe, like one on UDP, and the record has that doubt.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
+	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/sip"
@@ -38,6 +39,28 @@ type pulse struct {
 	timer   *time.Timer // Nil unless the kernel sends keep-alives for it.
 	last    *holdUp
 	askedAt clock.Boot // When its OPTIONS was sent; 0 once the peer has been heard since.
+	// unhindered is when the peer last showed that it held nothing back, and seen what had come of it at the last check.
+	unhindered clock.Boot
+	seen       intake
+}
+
+// intake is the kernel's count of what has come on a connection. Only the bytes leave out what came twice.
+type intake struct {
+	segments, withData uint32
+	bytes              uint64
+}
+
+// hear returns when the peer was last heard. One that repeats its data has not had our ACK, and its next message waits behind that.
+func (p *pulse) hear(info unix.TCPInfo, now clock.Boot) clock.Boot {
+	before, data := p.seen, now.Add(-time.Duration(info.Last_data_recv)*time.Millisecond)
+	heard := max(data, now.Add(-time.Duration(info.Last_ack_recv)*time.Millisecond))
+	switch p.seen = (intake{info.Segs_in, info.Data_segs_in, info.Bytes_received}); {
+	case p.seen.bytes != before.bytes && heard.Sub(data) < pulseEvery: // That is too soon for a keep-alive's answer.
+		p.unhindered = data
+	case p.seen.bytes != before.bytes, p.seen.withData == before.withData && p.seen.segments != before.segments:
+		p.unhindered = heard
+	}
+	return heard
 }
 
 type pulsedCall struct {
@@ -164,7 +187,7 @@ func (c *stream) checkPulse() {
 		return
 	}
 	info := c.wire.info()
-	heard := now.Add(-time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond)
+	heard := p.hear(info, now)
 	due := heard.Add(pulseEvery + pulseSlack + 2*time.Duration(info.Rtt)*time.Microsecond)
 	if p.askedAt != 0 && heard.Add(pulseSlack) > p.askedAt {
 		// The gaps between a peer's tries double. This bounds the wait for one that ignores OPTIONS.
@@ -180,7 +203,7 @@ func (c *stream) checkPulse() {
 		}
 		return
 	case now >= due && heeded:
-		p.last, p.askedAt = t.holdUps.begin(c, heard), now
+		p.last, p.askedAt = t.holdUps.begin(c, p.unhindered), now
 		c.askPeer()
 	}
 	p.timer.Reset(max(due.Sub(now), pulseSlack))

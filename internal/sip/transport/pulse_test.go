@@ -64,6 +64,12 @@ func TestAByeIsKnownToHaveWaitedOnlyInAConnectionThatStalled(t *testing.T) {
 			began := stall(r, c, flow)
 			return r.hangUp(r.dial("tcp")), began
 		},
+		"a stall in which the phone repeats what we have": func(r *rig, c *client, flow sip.Flow) (_, _ time.Time) {
+			c.setDeaf(true)
+			began := r.say(c, "SIP/2.0 200 OK", sipgo.INVITE).at
+			stall(r, c, flow)
+			return r.hangUp(r.dial("tcp")), began
+		},
 		"a stall that is over": func(r *rig, c *client, flow sip.Flow) (_, _ time.Time) {
 			stall(r, c, flow)
 			c.setDeaf(false)

@@ -142,6 +142,7 @@ func TestMessagesExpireAndLeaveWithTheirTenant(t *testing.T) {
 	nettest.Must(t, s.SetGreeting(t.Context(), old.draft.Box, old.said))
 	s.ahead.Store(int64(2 * 24 * time.Hour))
 	young, late := s.call("acme").speak().confirm(), s.call("acme").speak()
+	s.awaitDisks(4, 1)  // A write waits only for a majority.
 	s.members[0].stop() // It looks at once when it starts.
 	s.ahead.Store(int64(31 * 24 * time.Hour))
 	s.start(0)

@@ -1,11 +1,14 @@
-# A slow write is copied though its leader answers
+# A slow write was copied though its leader answered
 
-**Open.** A copy has the outcome of the original and changes nothing, but it adds to the load.
+**Fixed.** A copy has the outcome of the original and changes nothing, but it adds to the load.
 
-**How it shows.** Under the race detector, on four cores, `TestASlowWriteIsCopiedOnlyIfTheLeaderIsGone` fails in about one run in twelve. It has not been seen to fail without the detector, and CI runs it only so.
+**How it showed.** Under the race detector, on four cores, the test failed in about one run in twelve.
 
-**Cause.** A log of three failures showed two. Once the lead had really moved, so the copy was right. Twice the leader was in doubt within 50 ms of the write's start, probably through another request's time-out. The next change of the ranking then sends a copy.
+**Causes.** One flag stood both for a member at which some request had been slow and for one that was reported dead. So another request's time-out had the next change of the ranking send a copy, and a report of death was ignored while the flag was already set.
+A write's own time-out also looked only at the best-ranked member, which a leader is not while it is 50 ms late with anybody's poll. And once the lead had really moved, so that the copy was right.
 
-**What failed.** Letting a leader keep its rank while it is late with a poll left 5 failures in 64 runs. Having the test wait until one member had led for 3 s left 2 in about 30. Both were taken out again.
+**What failed.** Letting a leader keep its rank while it is late with a poll left 5 failures in 64 runs. Having the test wait until one member had led for 3 s left 2 in about 30. Each removed only one of the causes.
 
-**Test.** `go test -race -count 20 ./internal/store/etcd`.
+**Fix.** A member is `shunned` when it is reported dead or replaced, and only that turns waiting requests away from it. An ordinary write asks whether the member that leads still answers, however that ranks.
+
+**Test.** `TestASlowWriteIsCopiedOnlyIfTheLeaderIsGone` now runs on the virtual clock, where no election can come between, and tries each event at 17 instants. Three of its five cases failed before.

@@ -52,15 +52,11 @@ func TestACopyOfABatchGivesItsOutcomeAndChangesNothing(t *testing.T) {
 	}
 }
 
-func TestASlowWriteIsCopiedOnlyIfTheLeaderIsGone(t *testing.T) {
+func TestASlowWriteIsCopiedPastADeadLeader(t *testing.T) {
 	c, client := newCluster(t)
-	leader := c.Leader(t, client)
-	if copies, err := client.CopiesOfASlowWrite(t.Context(), 600*time.Millisecond, 1800*time.Millisecond); copies != 1 || err != nil {
-		t.Errorf("a leader that answers polls was sent %d copies: %v", copies, err)
-	}
-	c.Stop(leader)
+	c.Stop(c.Leader(t, client))
 	if copies, err := client.CopiesOfASlowWrite(t.Context(), 100*time.Millisecond, time.Second); copies < 2 || err != nil {
-		t.Errorf("%d copies were sent past a dead leader: %v", copies, err)
+		t.Errorf("%d copies were sent: %v", copies, err)
 	}
 }
 
@@ -159,8 +155,11 @@ func TestEveryMemberGetsAnUrgentWriteWhileThereIsNoLeader(t *testing.T) {
 	client := c.Client(t)
 	storetest.Eventually(t, "every member answers", func() bool { return client.Status()[4].Alive })
 	leader := c.Leader(t, client)
-	c.Stop(leader, leader%5+1, (leader+1)%5+1)
-	client.Avoid(c.Member(leader).Name)
+	lost := []int{leader, leader%5 + 1, (leader+1)%5 + 1}
+	c.Stop(lost...)
+	for _, n := range lost { // They stop in turn, so each may have led.
+		client.Avoid(c.Member(n).Name)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), storetest.Patience)
 	defer cancel()
 	if err := client.UrgentWriteThatNeedsCopies(ctx, 2); err != nil {

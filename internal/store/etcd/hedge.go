@@ -101,7 +101,6 @@ type attempt[R response] struct {
 }
 
 // queued reports whether the copy went to a leader that has said, since a time, that it still leads in that term.
-// Another election would have put another member first.
 func (a *attempt[R]) queued(since time.Time) bool {
 	if a == nil || a.failed || time.Since(a.started) > maxPatience {
 		return false
@@ -145,7 +144,7 @@ func hedge[R response](ctx context.Context, c *Client, r route, call func(contex
 			h.timeOut()
 		case <-h.changed:
 			var links []*link
-			if links, h.changed = c.ranked(); h.newest.link.doubted.Load() || r.logged && links[0].heard.Load().leads && h.latest[links[0]] == nil {
+			if links, h.changed = c.ranked(); h.newest.link.shunned.Load() || r.logged && links[0].heard.Load().leads && h.latest[links[0]] == nil {
 				h.launch()
 			}
 		case a := <-h.finished:
@@ -178,13 +177,24 @@ func (h *hedged[R]) timeOut() {
 		h.poll(h.patience / 2)
 	default:
 		h.patience = max(h.patience, min(h.patience*3/2, maxPatience))
-		if links, _ := h.client.ranked(); h.logged && h.latest[links[0]].queued(h.polled) {
+		if h.logged && h.latest[h.leader()].queued(h.polled) {
 			h.wait()
 			return
 		}
 		h.newest.link.doubt()
 		h.launch()
 	}
+}
+
+// leader returns the member that leads in the newest term, however it ranks. An urgent write trusts only the best.
+func (h *hedged[R]) leader() *link {
+	links, _ := h.client.ranked()
+	for _, l := range links {
+		if heard := l.heard.Load(); !h.urgent && heard.leads && !l.shunned.Load() && heard.term == newestTerm(links) {
+			return l
+		}
+	}
+	return links[0]
 }
 
 func (h *hedged[R]) wait() {

@@ -38,11 +38,13 @@ type link struct {
 	cancel context.CancelFunc
 	wake   chan struct{} // Asks for a poll now.
 
+	status func(context.Context) (*pb.StatusResponse, error)
 	onLead func() // It has begun to say that it leads.
 
 	socket  atomic.Pointer[net.Conn]
 	heard   atomic.Pointer[hearing]
 	doubted atomic.Bool               // It was slow or reported dead, and has not answered a poll since.
+	shunned atomic.Bool               // The doubt is more than one request's: it was reported dead, or another member leads.
 	asking  atomic.Pointer[time.Time] // When the poll under way began.
 	trip    atomic.Int64              // The round trip of a poll. It falls at once, and rises slowly.
 }
@@ -78,13 +80,18 @@ func (c *Client) connect(member cluster.Member) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.status = func(ctx context.Context) (*pb.StatusResponse, error) {
+		return pb.NewMaintenanceClient(l.conn).Status(ctx, &pb.StatusRequest{})
+	}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
-	c.tasks.Go(func() { l.keepWarm(c.config.Log) })
+	c.tasks.Go(func() {
+		l.keepWarm(c.config.Log)
+		_ = l.conn.Close()
+	})
 	return l, nil
 }
 
 func (l *link) keepWarm(log *slog.Logger) {
-	defer func() { _ = l.conn.Close() }()
 	for answered, logged := time.Now(), false; l.ctx.Err() == nil; {
 		settled, err := l.poll()
 		if err == nil {
@@ -112,7 +119,7 @@ func (l *link) poll() (settled bool, err error) {
 	doubted, socket, asked := l.doubted.Load(), l.socket.Load(), time.Now()
 	l.asking.Store(&asked)
 	defer l.asking.Store(nil)
-	answer, err := pb.NewMaintenanceClient(l.conn).Status(ctx, &pb.StatusRequest{})
+	answer, err := l.status(ctx)
 	if err != nil {
 		// After a partition TCP may back off for as long again. A fresh connection works as soon as the network does.
 		if !l.heard.Swap(&hearing{}).alive && socket != nil && status.Code(err) == codes.DeadlineExceeded {
@@ -125,6 +132,7 @@ func (l *link) poll() (settled bool, err error) {
 	now := &hearing{alive: !answer.IsLearner, led: answer.Leader != 0, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm, asked: asked}
 	before := l.heard.Swap(now)
 	if doubted {
+		l.shunned.Store(false)
 		l.doubted.Store(false)
 	}
 	if now.leads && !before.leads {
@@ -141,13 +149,16 @@ func (l *link) suspect() bool {
 	return l.doubted.Load() || asked != nil && time.Since(*asked) > usualPatience+l.roundTrip()*3/2
 }
 
-// doubt reports whether the doubt is new.
-func (l *link) doubt() bool {
-	fresh := !l.doubted.Swap(true)
-	if fresh {
+func (l *link) doubt() {
+	if !l.doubted.Swap(true) {
 		l.refresh()
 	}
-	return fresh
+}
+
+// shun reports whether that is new.
+func (l *link) shun() bool {
+	defer l.doubt()
+	return !l.shunned.Swap(true)
 }
 
 func (l *link) refresh() {

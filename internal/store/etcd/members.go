@@ -31,11 +31,7 @@ type MemberStatus struct {
 // Status lists the members, the one most likely to answer quickly first.
 func (c *Client) Status() []MemberStatus {
 	links, _ := c.ranked()
-	statuses := make([]MemberStatus, len(links))
-	var term uint64
-	for _, l := range links {
-		term = max(term, l.heard.Load().term)
-	}
+	statuses, term := make([]MemberStatus, len(links)), newestTerm(links)
 	for i, l := range links {
 		heard := l.heard.Load()
 		statuses[i] = MemberStatus{
@@ -44,6 +40,13 @@ func (c *Client) Status() []MemberStatus {
 		}
 	}
 	return statuses
+}
+
+func newestTerm(links []*link) (term uint64) {
+	for _, l := range links {
+		term = max(term, l.heard.Load().term)
+	}
+	return term
 }
 
 // Members lists the members in the order of Status.

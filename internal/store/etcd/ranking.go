@@ -16,7 +16,7 @@ func (c *Client) Avoid(name ident.NodeName) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		if l.member.Name == name && l.doubt() {
+		if l.member.Name == name && l.shun() {
 			c.announce()
 			for _, other := range c.links { // Others may have been lost with it.
 				other.refresh()
@@ -32,7 +32,7 @@ func (c *Client) turnTo(leader *link) {
 	defer c.mu.Unlock()
 	for _, l := range c.links {
 		if heard := l.heard.Load(); l != leader && heard.leads && heard.term <= leader.heard.Load().term {
-			l.doubt()
+			l.shun()
 		}
 	}
 	c.announce()

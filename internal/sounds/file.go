@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"slices"
-	"time"
 
 	"github.com/zaf/g711"
 
@@ -15,11 +15,8 @@ import (
 	"stayline/internal/media"
 )
 
-const (
-	// MaxSamples is MaxLength in samples, and so in bytes.
-	MaxSamples = int64(MaxLength/time.Second) * media.SampleRate
-	silence    = 0xff
-)
+// MaxSamples is MaxLength in samples, and so in bytes.
+const MaxSamples = media.PartBytes
 
 // Chunk is a media.Chunk as it is stored.
 type Chunk struct {
@@ -35,18 +32,28 @@ func ChunkOf(c media.Chunk) Chunk { return Chunk{c.Epoch, c.Holder, c.Offset, c.
 // Fits reports whether the chunk lies within the longest recording.
 func (c Chunk) Fits() bool { return c.Offset >= 0 && c.Offset <= MaxSamples-int64(len(c.Audio)) }
 
+// InOrder returns each of a recording's chunks once, a later owner's or holder's last.
+func InOrder(chunks []Chunk) []Chunk {
+	order := func(a, b Chunk) int {
+		if c := cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Holder, b.Holder), cmp.Compare(a.Offset, b.Offset)); c != 0 {
+			return c
+		}
+		return bytes.Compare(a.Audio, b.Audio)
+	}
+	chunks = slices.DeleteFunc(slices.Clone(chunks), func(c Chunk) bool { return len(c.Audio) == 0 || !c.Fits() })
+	slices.SortFunc(chunks, order)
+	return slices.CompactFunc(chunks, func(a, b Chunk) bool { return order(a, b) == 0 })
+}
+
 // Join lays a recording's chunks, which may come in any order and more than once, into one run of samples.
 // That begins with the first, since a tap's time runs through the beep. Where they overlap, a later owner's or holder's counts.
 func Join(chunks []Chunk) []byte {
-	chunks = slices.DeleteFunc(slices.Clone(chunks), func(c Chunk) bool { return len(c.Audio) == 0 || !c.Fits() })
-	slices.SortFunc(chunks, func(a, b Chunk) int {
-		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Holder, b.Holder), cmp.Compare(a.Offset, b.Offset))
-	})
+	chunks = InOrder(chunks)
 	from, until := MaxSamples, int64(0)
 	for _, c := range chunks {
 		from, until = min(from, c.Offset), max(until, c.Offset+int64(len(c.Audio)))
 	}
-	audio := bytes.Repeat([]byte{silence}, int(max(0, until-from)))
+	audio := bytes.Repeat([]byte{media.Quiet}, int(max(0, until-from)))
 	for _, c := range chunks {
 		copy(audio[c.Offset-from:], c.Audio)
 	}
@@ -64,11 +71,17 @@ func (f File) Is(audio []byte) bool { return NewFile(f.ID, audio) == f }
 
 // WAV returns a file's contents as 16-bit PCM, which every player takes.
 func WAV(audio []byte) []byte {
-	const header = 44
-	le, size := binary.LittleEndian, uint32(2*len(audio))
-	wav := le.AppendUint32(append(make([]byte, 0, header+size), "RIFF"...), header-8+size)
-	wav = append(wav, "WAVEfmt \x10\x00\x00\x00\x01\x00\x01\x00"...) // 16 bytes that begin with PCM and one channel.
-	wav = le.AppendUint32(le.AppendUint32(wav, media.SampleRate), 2*media.SampleRate)
-	wav = le.AppendUint32(append(wav, "\x02\x00\x10\x00data"...), size) // Two bytes a frame, 16 bits a sample.
-	return append(wav, g711.DecodeUlaw(audio)...)
+	return append(WAVHeader(1, int64(len(audio)), 0), g711.DecodeUlaw(audio)...)
+}
+
+// WAVHeader comes before so many samples of 16 bits, after which the file has so many more bytes. Past 4 GiB it has the
+// greatest sizes that it can, with which players read to the end.
+func WAVHeader(channels uint16, samples int64, after int) []byte {
+	const header, pcm, bits = 44, 1, 16
+	le, size := binary.LittleEndian, func(bytes int64) uint32 { return uint32(min(bytes, math.MaxUint32)) }
+	wav := le.AppendUint32([]byte("RIFF"), size(header-8+2*samples+int64(after)))
+	wav = le.AppendUint16(le.AppendUint16(append(wav, "WAVEfmt \x10\x00\x00\x00"...), pcm), channels)
+	wav = le.AppendUint32(le.AppendUint32(wav, media.SampleRate), 2*uint32(channels)*media.SampleRate)
+	wav = le.AppendUint16(le.AppendUint16(wav, 2*channels), bits)
+	return le.AppendUint32(append(wav, "data"...), size(2*samples))
 }

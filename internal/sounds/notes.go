@@ -39,6 +39,11 @@ func Discard(txn *notes.Txn, id ID) {
 // Keep makes a transaction name a file in place of its draft, for the note with the given key.
 func Keep(txn *notes.Txn, file File, user string) {
 	Discard(txn, file.ID)
+	Name(txn, file, user)
+}
+
+// Name is Keep for a transaction that ends the file's draft already.
+func Name(txn *notes.Txn, file File, user string) {
 	change(txn, file, append(Entry{onMembers}, user...))
 }
 
@@ -74,7 +79,7 @@ func Moved(file File, was Entry) notes.Txn {
 // Name says all of a file, so that two seals of one recording never overwrite each other, and any copy can be checked.
 func (f File) Name() string { return fmt.Sprintf("%s-%d-%s.ulaw", f.ID, f.Samples, f.Sum) }
 
-const idPattern = `^([0-9a-f]{24})-(0|[1-9][0-9]{0,8})`
+const idPattern = `^([0-9a-f]{24})-(0|[1-9][0-9]{0,8})(?:\.([1-9][0-9]{0,5}))?`
 
 var (
 	idForm   = regexp.MustCompile(idPattern + `$`)
@@ -91,8 +96,8 @@ func ParseName(name string) (File, bool) {
 	if !ok {
 		return File{}, false
 	}
-	samples, _ := strconv.Atoi(parts[3]) // The pattern has checked it.
-	return File{id, samples, parts[4]}, true
+	samples, _ := strconv.Atoi(parts[4]) // The pattern has checked it.
+	return File{id, samples, parts[5]}, true
 }
 
 func idOf(parts []string) (ID, bool) {
@@ -100,5 +105,6 @@ func idOf(parts []string) (ID, bool) {
 		return ID{}, false
 	}
 	take, _ := strconv.Atoi(parts[2]) // The pattern has checked it.
-	return ID{ident.CallID(parts[1]), uint32(take)}, true
+	part, _ := strconv.Atoi(parts[3]) // The first has no number.
+	return ID{ident.CallID(parts[1]), uint32(take), uint32(part)}, true
 }

@@ -6,7 +6,7 @@
 // A draft is committed before its first chunk, and a file is named only while its draft exists. So whatever is found in
 // the store, and after that has neither a draft nor a name, will never be wanted, however slow its call is.
 //
-// All sound is µ-law of one channel, at media.SampleRate.
+// All sound is µ-law at media.SampleRate. A recorded call has two channels, and its lengths here count the samples of both.
 package sounds
 
 import (
@@ -38,10 +38,14 @@ type ID struct {
 	Call ident.CallID `cbor:"1,keyasint" level:"2"`
 	// Take tells the call's recordings apart. A call never uses one twice.
 	Take uint32 `cbor:"2,keyasint,omitempty" level:"2"`
+	// Part numbers the files of a media.Track from 0. The first one's draft stands for the others too.
+	Part uint32 `cbor:"3,keyasint,omitempty" level:"2"`
 }
 
 // String is the File of the recording's tap.
-func (id ID) String() string { return fmt.Sprintf("%s-%d", id.Call, id.Take) }
+func (id ID) String() string {
+	return media.PartName(fmt.Sprintf("%s-%d", id.Call, id.Take), int64(id.Part))
+}
 
 // File is a finished recording, which never changes.
 type File struct {

@@ -10,7 +10,6 @@ import (
 
 	"stayline/internal/ledger/notes"
 	"stayline/internal/sounds"
-	"stayline/internal/voicemail/mailbox"
 )
 
 const (
@@ -29,8 +28,8 @@ type Item struct {
 
 // NewItem checks what a backup has.
 func NewItem(note notes.Note, audio []byte) (Item, error) {
-	item := Item{note, mailbox.FileOf(note), audio}
-	if _, _, ok := notes.ParseKey(note.Key); !ok || len(note.Value) == 0 || mailbox.Derived(note.Key) {
+	item := Item{note, fileOf(note), audio}
+	if _, _, ok := notes.ParseKey(note.Key); !ok || len(note.Value) == 0 || derived(note.Key) {
 		return item, fmt.Errorf("%.80q is no note of a tenant", note.Key)
 	}
 	if item.File == nil && len(audio) == 0 {
@@ -57,8 +56,8 @@ func (m Mailboxes) Export(ctx context.Context, dir notes.Directory, from string,
 			page.Next = note.Key
 			break
 		}
-		if tenant, _, _ := notes.ParseKey(note.Key); !tenant.Deleted(dir) && !mailbox.Derived(note.Key) {
-			item := Item{Note: note, File: mailbox.FileOf(note)}
+		if tenant, _, _ := notes.ParseKey(note.Key); !tenant.Deleted(dir) && !derived(note.Key) {
+			item := Item{Note: note, File: fileOf(note)}
 			if items = append(items, item); item.File != nil {
 				size += item.File.Samples
 			}
@@ -80,7 +79,7 @@ func (m Mailboxes) load(ctx context.Context, item *Item) (failure error) {
 		}
 		was := *item.File
 		if *item = (Item{}); len(page.Notes) > 0 {
-			*item = Item{Note: page.Notes[0], File: mailbox.FileOf(page.Notes[0])}
+			*item = Item{Note: page.Notes[0], File: fileOf(page.Notes[0])}
 		}
 		if item.File != nil && *item.File == was {
 			if errors.Is(failure, sounds.ErrMissing) {
@@ -100,7 +99,7 @@ func (m Mailboxes) Import(ctx context.Context, items []Item) error {
 		}
 		var txns []notes.Txn
 		for _, item := range batch {
-			if txns = append(txns, mailbox.Restore(item.Note)); item.File != nil {
+			if txns = append(txns, restore(item.Note)); item.File != nil {
 				txns = append(txns, uploadOf(*item.File).Discard()) // For one that was there already.
 			}
 		}

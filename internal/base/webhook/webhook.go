@@ -1,4 +1,4 @@
-// Package webhook signs what is posted to somebody's receiver.
+// Package webhook posts to somebody's receiver, and signs that.
 package webhook
 
 import (

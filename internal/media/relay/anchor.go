@@ -15,6 +15,7 @@ import (
 	"stayline/internal/media/packet"
 	"stayline/internal/media/secure"
 	"stayline/internal/media/stream"
+	"stayline/internal/media/tape"
 )
 
 type state uint8
@@ -33,21 +34,22 @@ type anchor struct {
 
 	mu sync.Mutex
 	// State and spec change under both Relay.mu and mu, so either is enough to read them.
-	state       state
-	announce    bool // The end's next packet is news.
-	hasNews     bool
-	urgent      bool // The news is its SRTP sender's, for which the end's audio may wait.
-	reopened    bool // It was another holder's, and has yet to take a packet from its end.
-	orders      orders
-	opened      uint64     // The count of Relay.changes from which it relays.
-	srtp        *keying    // Nil for plain RTP.
-	answering   *answering // Nil in an ordinary call.
-	quality     packet.Quality
-	order       order
-	ringing     ringing
-	unsureUntil time.Duration // Its end's packets wait for a witness's answer until then.
-	heard       time.Duration // When the end's last packet came; 0 for never.
-	latch       latch.Latch
+	state        state
+	announce     bool // The end's next packet is news.
+	hasNews      bool
+	urgent       bool // The news is its SRTP sender's, for which the end's audio may wait.
+	reopened     bool // It was another holder's, and has yet to take a packet from its end.
+	orders       orders
+	opened       uint64             // The count of Relay.changes from which it relays.
+	srtp         *keying            // Nil for plain RTP.
+	answering    *answering         // Nil in an ordinary call.
+	conversation *tape.Conversation // Nil unless the call is being recorded here.
+	quality      packet.Quality
+	order        order
+	ringing      ringing
+	unsureUntil  time.Duration // Its end's packets wait for a witness's answer until then.
+	heard        time.Duration // When the end's last packet came; 0 for never.
+	latch        latch.Latch
 
 	peerName netip.AddrPort // The first of its present peer's anchors. That end's streams stay the same when a drain moves it.
 	spec     media.Spec

@@ -131,6 +131,7 @@ func (r *Relay) Install(spec media.Spec) error {
 		r.busy.set(a.at, true)
 	}
 	r.answer(a, opens)
+	r.followTrack(a)
 	r.cue(a, music)
 	if !opens {
 		r.announce(a)
@@ -180,6 +181,7 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.stopAnswering()
+	a.stopTrack()
 	a.state, a.expires = next, r.now()+keep
 	if source, _ := a.latch.Source(); source.IsValid() {
 		r.speakers.Set(a.at, new(a.latch.Speakers()))

@@ -62,6 +62,9 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 	if a.quality.Add(p, w.now, a.orders.clockRate); a.answering != nil {
 		a.overhear(p, w.now)
 	}
+	if a.conversation != nil {
+		a.conversation.Said(p)
+	}
 	return p
 }
 
@@ -117,6 +120,8 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	}
 	if kind == packet.IsRTCP {
 		a.roundTrips.Sent(data, w.now)
+	} else if a.conversation != nil {
+		a.conversation.Heard(data)
 	}
 	if a.srtp != nil {
 		if origin := (stream.Origin{Peer: peer, ClockRate: a.orders.clockRate}); kind == packet.IsRTP {

@@ -1,4 +1,4 @@
-// Package tape records what an end sends. The audio path only copies each packet. Decoding and storing happen on
+// Package tape records what an end sends, or both sides of its conversation. The audio path only copies each packet. Decoding and storing happen on
 // goroutines of their own, within a budget, so that a slow or full store costs a recording and nothing else.
 package tape
 
@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"stayline/internal/base/panics"
 	"stayline/internal/media"
 )
 
@@ -30,7 +31,7 @@ const (
 var (
 	recordings = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stayline_media_recordings",
-		Help: "Ends that this server is recording.",
+		Help: "Messages and calls that this server is recording.",
 	})
 	lostAudio = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stayline_media_unstored_audio_seconds_total",
@@ -62,6 +63,17 @@ func NewRecorder(ctx context.Context, files media.Files, log *slog.Logger) *Reco
 
 // Wait returns when every recording has ended, and its chunks are stored or given up.
 func (r *Recorder) Wait() { r.group.Wait() }
+
+func (r *Recorder) decode(work func()) {
+	if r.decoders.Acquire(r.storing, 1) == nil {
+		defer r.decoders.Release(1)
+		panics.Contain(panics.Message, r.log, work)
+	}
+}
+
+func (r *Recorder) warn(file string, err error) {
+	r.log.Warn("some of a recording could not be stored", "file", file, "error", err)
+}
 
 // store offers a chunk until StoreTime has passed, and then calls done. It does not block.
 func (r *Recorder) store(chunk media.Chunk, done func(error)) {

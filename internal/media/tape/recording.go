@@ -1,25 +1,16 @@
 package tape
 
 import (
-	"bytes"
-	"slices"
 	"sync"
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/panics"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
 
-const (
-	// turnTime is how often a recording takes its packets.
-	turnTime = 100 * time.Millisecond
-	// maxWaiting bounds the packets that wait for that, most of which have packetTime of audio.
-	maxWaiting, packetTime = 500, 20 * time.Millisecond
-	// maxMisorder is how many packets a late one may pass while it waits.
-	maxMisorder = 8
-)
+// turnTime is how often a recording takes its packets.
+const turnTime = 100 * time.Millisecond
 
 // Recording is one holder's part of a file. None of its methods blocks.
 type Recording struct {
@@ -32,7 +23,7 @@ type Recording struct {
 	mu      sync.Mutex
 	chunk   media.Chunk // What names its chunks.
 	until   media.Instant
-	waiting []heard
+	waiting backlog
 	stopped bool
 	// unfinished counts the chunks that are with the store, and 1 for as long as more may follow.
 	unfinished int
@@ -41,9 +32,9 @@ type Recording struct {
 
 // Start records for the Spec's Tap. It calls onNews, from another goroutine, when Taped is Done or first has Lost some audio.
 func (r *Recorder) Start(spec *media.Spec, holder ident.Incarnation, onNews func()) *Recording {
-	now, tap := time.Now(), spec.Tap
+	tap := spec.Tap
 	rec := &Recording{
-		recorder: r, zero: now.Add(-media.InstantOf(now).Sub(tap.From)), onNews: onNews, changed: make(chan struct{}, 1), unfinished: 1,
+		recorder: r, zero: zeroOf(tap.From), onNews: onNews, changed: make(chan struct{}, 1), unfinished: 1,
 		chunk: media.Chunk{Tenant: tap.Tenant, File: tap.File, Call: spec.Call, Holder: holder}, taped: media.Taped{File: tap.File},
 	}
 	rec.Follow(spec)
@@ -87,20 +78,10 @@ func (r *Recording) Taped() media.Taped {
 
 // Hear takes a packet of the end's speech.
 func (r *Recording) Hear(p packet.RTP, codec media.Codec) {
-	payload := p.Payload()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
-	case r.stopped || len(payload) == 0:
-	case len(r.waiting) == maxWaiting:
+	if !r.stopped && len(p.Payload()) > 0 && !r.waiting.add(p, codec, r.zero) {
 		r.lose(packetTime)
-	default:
-		at := len(r.waiting)
-		for at > 0 && r.waiting[at-1].ssrc == p.SSRC() && r.waiting[at-1].sequence-p.Sequence()-1 < maxMisorder {
-			at--
-		}
-		arrival := int64(time.Since(r.zero) / sampleTime)
-		r.waiting = slices.Insert(r.waiting, at, heard{codec, p.SSRC(), p.Timestamp(), p.Sequence(), arrival, bytes.Clone(payload)})
 	}
 }
 
@@ -128,13 +109,12 @@ func (r *Recording) turn() bool {
 	r.waiting = nil
 	r.mu.Unlock()
 
-	if len(packets) > 0 && r.recorder.decoders.Acquire(r.recorder.storing, 1) == nil {
-		panics.Contain(panics.Message, r.recorder.log, func() {
+	if len(packets) > 0 {
+		r.recorder.decode(func() {
 			for _, p := range packets {
 				r.reel.add(p)
 			}
 		})
-		r.recorder.decoders.Release(1)
 	}
 	r.mu.Lock()
 	r.taped.Spoke = time.Duration(r.reel.spoke) * sampleTime
@@ -163,7 +143,7 @@ func (r *Recording) finish(length time.Duration, err error) {
 	done, firstLoss := r.taped.Done, before.Lost == 0 && err != nil
 	r.mu.Unlock()
 	if firstLoss {
-		r.recorder.log.Warn("some of a recording could not be stored", "file", before.File, "error", err)
+		r.recorder.warn(before.File, err)
 	}
 	if done || firstLoss {
 		r.onNews()

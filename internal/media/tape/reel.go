@@ -20,7 +20,6 @@ const (
 	lateness = int64(60 * time.Millisecond / sampleTime)
 	// A packet whose samples average more than quietLine is taken for speech. That is about -42 dBFS.
 	quietLine = 250
-	silence   = 0xff
 	// opusRatio is that of Opus's timestamps (RFC 7587 §4.1), and maxOpus the samples of its longest packet.
 	opusRatio, maxOpus = 48_000 / media.SampleRate, int(120 * time.Millisecond / sampleTime)
 )
@@ -40,6 +39,8 @@ type reel struct {
 	audio []byte // What is in no chunk yet.
 	from  int64  // Its offset. Nothing is written before it.
 	spoke int64
+	// marksHoles leaves media.Absent, and nothing else so, where no packet lies.
+	marksHoles bool
 
 	last   heard
 	lastAt int64 // The offset of the last packet.
@@ -97,8 +98,20 @@ func (r *reel) write(audio []byte, at int64) {
 		audio, at = audio[min(early, int64(len(audio))):], r.from
 	}
 	until := at + int64(len(audio))
-	r.audio = append(r.audio, bytes.Repeat([]byte{silence}, int(max(0, until-r.end())))...)
-	copy(r.audio[at-r.from:], audio)
+	hole := []byte{media.Quiet}
+	if r.marksHoles {
+		hole[0] = media.Absent
+	}
+	r.audio = append(r.audio, bytes.Repeat(hole, int(max(0, at-r.end())))...)
+	r.audio = append(r.audio, audio[copy(r.audio[at-r.from:], audio):]...)
+	if r.marksHoles {
+		for i, code := range audio {
+			if code == media.Absent {
+				r.audio[at-r.from+int64(i)] = media.Quiet
+			}
+		}
+		return
+	}
 	loudness := 0
 	for _, code := range audio {
 		loudness += int(g711.DecodeUlawFrame(code | 0x80)) // Without its sign.

@@ -53,7 +53,7 @@ func (s *store) file(t *testing.T) (audio []byte) {
 		if int(c.Offset) < len(audio) || time.Duration(len(c.Audio))*sampleTime > media.ChunkTime {
 			t.Fatalf("a chunk of %d at %d follows %d", len(c.Audio), c.Offset, len(audio))
 		}
-		audio = slices.Concat(audio, bytes.Repeat([]byte{silence}, int(c.Offset)-len(audio)), c.Audio)
+		audio = slices.Concat(audio, bytes.Repeat([]byte{media.Quiet}, int(c.Offset)-len(audio)), c.Audio)
 	}
 	return audio
 }
@@ -106,7 +106,7 @@ func TestJitterLossAndSuppressedSilenceShiftNothing(t *testing.T) {
 					sequence++
 				}
 				if pause > 0 || frame > 0 && frame < 599 && r.IntN(30) == 0 {
-					want = append(want, bytes.Repeat([]byte{silence}, frameSize)...)
+					want = append(want, bytes.Repeat([]byte{media.Quiet}, frameSize)...)
 					continue
 				}
 				want = append(want, speech(frame)...)

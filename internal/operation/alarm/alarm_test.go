@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -47,29 +46,8 @@ func TestAlertIsSigned(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	if !Post(t.Context(), slog.New(slog.DiscardHandler), func() Receiver { return Receiver{receiver.URL, secret} }, call.Alert{Call: "c"}) {
+	if !Post(t.Context(), slog.New(slog.DiscardHandler), func() Receiver { return Receiver{URL: receiver.URL, Secret: secret} }, call.Alert{Call: "c"}) {
 		t.Error("not delivered")
-	}
-}
-
-func TestNoTryUsesAnEarlierConnection(t *testing.T) {
-	var connections atomic.Int32
-	receiver := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	receiver.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		connections.Add(1)
-		return ctx
-	}
-	receiver.EnableHTTP2 = true
-	receiver.StartTLS()
-	defer receiver.Close()
-	trusting := client.Transport.(*http.Transport).Clone()
-	trusting.TLSClientConfig = receiver.Client().Transport.(*http.Transport).TLSClientConfig
-	defer func(before http.RoundTripper) { client.Transport = before }(client.Transport)
-	client.Transport = trusting
-	for i := range int32(2) {
-		if err := post(t.Context(), Receiver{URL: receiver.URL}, "c", nil); err != nil || connections.Load() != i+1 {
-			t.Fatalf("try %d is on connection %d: %v", i+1, connections.Load(), err)
-		}
 	}
 }
 

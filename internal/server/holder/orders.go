@@ -193,7 +193,7 @@ func (o *Orders) allocate(near netip.Addr) (anchor netip.AddrPort, err error) {
 func (o *Orders) confirm(order peer.ToHolder, err error) {
 	spec, wait := order.Install, media.PermitTime(o.RoundTrip)
 	overlaps := o.View.Addresses[order.IP].Planned && o.Now().Sub(o.Addresses.InheritedAt(order.IP)) < media.YieldTime
-	if wait > 0 && overlaps && (spec.Breaks() != 0 || spec.Holds) {
+	if wait > 0 && overlaps && (spec.Breaks() != 0 || spec.Holds || spec.Track.Paused) {
 		o.Loop.After(wait, func() { o.answer(order, spec.Anchor, err) })
 	} else {
 		o.answer(order, spec.Anchor, err)

@@ -70,6 +70,7 @@ func (c *hosted) withFormer(specs []media.Spec) []media.Spec {
 			muted := a.spec
 			muted.Mute, muted.Peer, muted.PeerOnward, muted.Music = true, netip.AddrPort{}, netip.AddrPort{}, media.Music{}
 			muted.Codecs, muted.Prompt, muted.Keys, muted.Tap = media.Codecs{}, media.Prompt{}, media.Keys{}, media.Tap{}
+			muted.Track = media.Track{}
 			specs = append(specs, muted)
 		}
 	}

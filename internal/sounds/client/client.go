@@ -146,9 +146,18 @@ func (c *Client) Save(ctx context.Context, file sounds.File, audio []byte) error
 	return write(ctx, c, AskPut, patienceFor(file), Putting{file, audio})
 }
 
-// Join returns what has been recorded so far. Any majority has every chunk unless one of their disks was replaced
-// meanwhile, so it hears the other live members too unless that majority agree.
+// Join returns what has been recorded so far.
 func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
+	chunks, err := c.Chunks(ctx, id)
+	if audio := sounds.Join(chunks); len(audio) > 0 || err != nil {
+		return audio, err
+	}
+	return nil, sounds.ErrEmpty
+}
+
+// Chunks returns a recording's, some of them more than once. Any majority has every chunk unless one of their disks was replaced
+// meanwhile, so it hears the other live members too unless that majority agree.
+func (c *Client) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, error) {
 	waiting := slices.Clone(c.Members())
 	answers, needed := make(chan answer[Recorded], len(waiting)), store.Majority(len(waiting))
 	for _, member := range waiting {
@@ -184,10 +193,7 @@ func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
 	if len(counts) < needed {
 		return nil, noMajority(failures)
 	}
-	if audio := sounds.Join(chunks); len(audio) > 0 {
-		return audio, nil
-	}
-	return nil, sounds.ErrEmpty
+	return chunks, nil
 }
 
 // Load returns a file's contents, or sounds.ErrMissing if every member says that it has none.

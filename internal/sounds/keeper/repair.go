@@ -29,12 +29,16 @@ const (
 
 // named is what the ledger wants kept.
 type named struct {
-	drafts map[sounds.ID]bool
+	drafts drafts
 	files  map[string]sounds.Entry
 }
 
-func readDrafts(ctx context.Context, from ledger.Copy) (map[sounds.ID]bool, error) {
-	drafts := map[sounds.ID]bool{}
+type drafts map[sounds.ID]bool
+
+func (d drafts) cover(id sounds.ID) bool { return d[id] || d[sounds.ID{Call: id.Call, Take: id.Take}] }
+
+func readDrafts(ctx context.Context, from ledger.Copy) (drafts, error) {
+	drafts := drafts{}
 	for note, err := range ledger.EachNote(ctx, from, sounds.DraftPrefix) {
 		if err != nil {
 			return nil, err
@@ -86,7 +90,7 @@ func (k *Keeper) collectChunks(ctx context.Context) error {
 	}
 	drafts, err := readDrafts(ctx, current)
 	for _, id := range ids {
-		if err == nil && !drafts[id] {
+		if err == nil && !drafts.cover(id) {
 			err = folder.RemoveChunks(id)
 		}
 	}
@@ -152,7 +156,7 @@ func (r *repairer) collect(ctx context.Context, folder *opened, held map[string]
 		if entry != nil && !entry.InBucket() {
 			continue
 		}
-		if file, _ := sounds.ParseName(name); entry == nil && wanted.drafts[file.ID] {
+		if file, _ := sounds.ParseName(name); entry == nil && wanted.drafts.cover(file.ID) {
 			undecided = true
 		} else if err := folder.Remove(ctx, file, c); err != nil || !rest() {
 			return undecided, cmp.Or(err, ctx.Err())

@@ -58,7 +58,7 @@ func Run(ctx context.Context, cfg Config) {
 	defer tasks.Wait()
 	for _, task := range []chore.Chore{
 		{Name: "voicemail_deliver", Every: pollEvery, Do: (&deliverer{Config: cfg, tasks: &tasks}).round},
-		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{Config: cfg}).round},
+		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{cfg}).sender().round},
 		{Name: "voicemail_expire", Every: time.Second, Do: (&expirer{Config: cfg}).round},
 	} {
 		round := task.Do

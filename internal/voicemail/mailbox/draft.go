@@ -4,11 +4,15 @@ import (
 	"time"
 
 	"stayline/internal/ledger/notes"
+	"stayline/internal/ledger/outbox"
 	"stayline/internal/sounds"
 )
 
 // Shortest is the least sound that makes a message of a call that was hung up.
 const Shortest = 500 * time.Millisecond
+
+// MailPrefix is the outbox of the messages that are still to be sent by e-mail, if their mailboxes have addresses.
+const MailPrefix = "mail/"
 
 // Draft is a recording for a mailbox that has begun.
 type Draft struct {
@@ -53,7 +57,7 @@ func (d Draft) Discard() (txn notes.Txn) {
 func (d Draft) Deliver(file sounds.File) notes.Txn {
 	m := Message{Box: d.Box, File: file, At: d.At, From: d.From, FromName: d.FromName}
 	txn := m.Add()
-	txn.Put = append(txn.Put, Mail{Message: m.Key(), Due: d.At}.note())
+	txn.Put = append(txn.Put, outbox.Box(MailPrefix).Note(outbox.Item{About: m.Key(), Due: d.At}))
 	return txn
 }
 

@@ -1,0 +1,20 @@
+package relay
+
+// followTrack has an installed anchor record its conversation, or stop. No packet is copied once that has returned.
+func (r *Relay) followTrack(a *anchor) {
+	track := a.spec.Track
+	if a.conversation == nil && !track.Runs() || a.conversation.Records(track) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.stopTrack(); track.Runs() {
+		a.conversation = r.recorder.Converse(&a.spec, r.config.Incarnation)
+	}
+}
+
+// stopTrack runs under both Relay.mu and the anchor's lock.
+func (a *anchor) stopTrack() {
+	a.conversation.Stop()
+	a.conversation = nil
+}

@@ -1,0 +1,191 @@
+package tape
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+const (
+	// conversationTurn leaves a quarter of a second for the store, within the second that a crash may cost.
+	conversationTurn = 750 * time.Millisecond
+	// maxHush bounds the suppressed silence that is filled in afterwards, and so a chunk.
+	maxHush = 30 * media.SampleRate
+	// A payload of up to wordless bytes is a key (RFC 4733), or a codec's mark for silence.
+	wordless, typeComfortNoise = 4, 13
+)
+
+// Conversation is one holder's part of a media.Track. None of its methods blocks.
+type Conversation struct {
+	recorder *Recorder
+	track    media.Track
+	zero     time.Time // Of offset 0.
+	stop     chan struct{}
+	channels [media.Channels]channel
+	warning  sync.Once
+
+	mu      sync.Mutex
+	chunk   media.Chunk // What names its chunks.
+	waiting [media.Channels]backlog
+}
+
+// Converse records for the Spec's Track until Stop.
+func (r *Recorder) Converse(spec *media.Spec, holder ident.Incarnation) *Conversation {
+	c := &Conversation{
+		recorder: r, track: spec.Track, zero: zeroOf(spec.Track.From), stop: make(chan struct{}),
+		chunk: media.Chunk{File: spec.Track.File, Call: spec.Call, Epoch: spec.Epoch, Holder: holder},
+	}
+	for i := range c.channels {
+		c.channels[i].marksHoles = true
+	}
+	r.group.Go(c.run)
+	return c
+}
+
+// Records reports whether the Conversation, which may be nil, is the one for a Track.
+func (c *Conversation) Records(track media.Track) bool { return c != nil && c.track == track }
+
+// Stop ends a Conversation, which may be nil. What it has is still stored.
+func (c *Conversation) Stop() {
+	if c != nil {
+		close(c.stop)
+	}
+}
+
+// Said takes a packet from the end.
+func (c *Conversation) Said(p packet.RTP) { c.hear(c.track.Channel&1, p) }
+
+// Heard takes a packet for the end.
+func (c *Conversation) Heard(p packet.RTP) { c.hear(c.track.Channel&1^1, p) }
+
+func (c *Conversation) hear(channel uint8, p packet.RTP) {
+	codecs := media.Codecs{Opus: c.track.Opus[channel]}
+	codec := codecs.Of(p.PayloadType())
+	if len(p.Payload()) <= wordless || p.PayloadType() == typeComfortNoise {
+		codec = media.NoCodec
+	} else if codec == media.NoCodec {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.waiting[channel].add(p, codec, c.zero) {
+		lostAudio.Add(packetTime.Seconds())
+	}
+}
+
+func (c *Conversation) run() {
+	recordings.Inc()
+	defer recordings.Dec()
+	timer := time.NewTimer(rand.N(conversationTurn)) // A takeover starts hundreds at once.
+	defer timer.Stop()
+	for more := true; more; c.turn() {
+		select {
+		case <-timer.C:
+			timer.Reset(conversationTurn)
+		case <-c.stop:
+			more = false
+		case <-c.recorder.running.Done():
+			more = false
+		}
+	}
+}
+
+// turn stores all that has come since the last. Its chunk may overlap that one, which has a hole for each late packet.
+func (c *Conversation) turn() {
+	c.mu.Lock()
+	for i := range c.channels {
+		c.channels[i].packets, c.waiting[i] = c.waiting[i], c.channels[i].packets[:0]
+	}
+	c.mu.Unlock()
+	now, whole := int64(time.Since(c.zero)/sampleTime), span{math.MaxInt64, 0}
+	c.recorder.decode(func() {
+		for i := range c.channels {
+			whole = c.channels[i].wind(now, whole)
+		}
+	})
+	if whole.from >= whole.until {
+		return
+	}
+	chunk := c.chunk
+	chunk.Offset, chunk.Audio = media.Channels*whole.from, bytes.Repeat([]byte{media.Absent}, media.Channels*int(whole.until-whole.from))
+	for i := range c.channels {
+		c.channels[i].unload(chunk.Audio[i:], whole.from)
+	}
+	for part := range chunk.Parts() {
+		c.recorder.store(part, func(err error) {
+			if err != nil {
+				lostAudio.Add(float64(len(part.Audio)) / media.Channels / media.SampleRate)
+				c.warning.Do(func() { c.recorder.warn(part.File, err) })
+			}
+		})
+	}
+}
+
+type span struct{ from, until int64 }
+
+func (s span) with(other span) span {
+	if other.from >= other.until {
+		return s
+	}
+	return span{min(s.from, other.from), max(s.until, other.until)}
+}
+
+// channel is one direction of a Conversation. It tells the silence that a sender has suppressed from audio that was lost.
+type channel struct {
+	reel
+	packets backlog
+	newest  heard
+	covered int64  // Up to where the sender is accounted for.
+	hushed  []span // The suppressed silence that is in no chunk yet.
+}
+
+// wind puts the packets on the reel, and widens a span to what the channel then has.
+func (c *channel) wind(now int64, whole span) span {
+	for _, p := range c.packets {
+		unbroken := p.ssrc == c.newest.ssrc && p.sequence == c.newest.sequence+1
+		placed := span{p.arrival, p.arrival}
+		if p.codec != media.NoCodec {
+			c.add(p)
+			placed = span{c.lastAt, c.end()}
+		}
+		if unbroken {
+			c.hush(placed.from)
+		}
+		c.newest, c.covered = p, max(c.covered, placed.until)
+	}
+	// A turn that is late follows a freeze, in which the sender may have spoken.
+	if c.newest.codec == media.NoCodec && c.covered > 0 && now-c.covered < int64(2*conversationTurn/sampleTime) {
+		c.hush(now)
+	}
+	for _, hushed := range c.hushed {
+		whole = whole.with(hushed)
+	}
+	return whole.with(span{c.from, c.end()})
+}
+
+func (c *channel) hush(until int64) {
+	if until > c.covered {
+		c.hushed, c.covered = append(c.hushed, span{max(c.covered, until-maxHush), until}), until
+	}
+}
+
+// unload moves what the channel has to every other byte of a chunk that begins at the given sample.
+func (c *channel) unload(to []byte, from int64) {
+	for _, hushed := range c.hushed {
+		for at := hushed.from; at < hushed.until; at++ {
+			to[media.Channels*(at-from)] = media.Quiet
+		}
+	}
+	for i, code := range c.audio {
+		if code != media.Absent {
+			to[media.Channels*(int(c.from-from)+i)] = code
+		}
+	}
+	c.hushed, c.audio, c.from = c.hushed[:0], c.audio[:0], 0
+}

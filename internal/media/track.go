@@ -1,0 +1,56 @@
+package media
+
+import (
+	"iter"
+	"strconv"
+	"time"
+)
+
+// Track records a conversation at one of its anchors: what the end sends on one channel, and what it is sent on the other.
+// Its chunks have a byte of each channel in turn, and their offsets count bytes.
+type Track struct {
+	// File names the recording. Empty records nothing.
+	File string `cbor:"1,keyasint,omitempty"`
+	// From is the time of offset 0.
+	From Instant `cbor:"2,keyasint,omitempty"`
+	// Channel is that of the end's own speech: 0 or 1.
+	Channel uint8 `cbor:"3,keyasint,omitempty"`
+	// While it is Paused, no packet is even copied.
+	Paused bool `cbor:"4,keyasint,omitempty"`
+	// Opus has that codec's payload type on each channel, or 0.
+	Opus [Channels]uint8 `cbor:"5,keyasint,omitzero"`
+}
+
+const (
+	// Channels is how many a Track has.
+	Channels = 2
+	// Absent stands in a Track for a sample that never came. It is µ-law's second zero, and so plays as Quiet does.
+	Absent, Quiet = 0x7f, 0xff
+	// PartBytes is the size of the parts in which a Track is stored, so that no file need be longer.
+	PartBytes = int64(time.Hour/time.Second) * SampleRate
+)
+
+// Runs reports whether the anchor is to record.
+func (t Track) Runs() bool { return t.File != "" && !t.Paused }
+
+// PartName returns the File of the chunks in one part of a recording.
+func PartName(file string, part int64) string {
+	if part == 0 {
+		return file
+	}
+	return file + "." + strconv.FormatInt(part, 10)
+}
+
+// Parts takes a stretch of a Track, and yields what each part has of it.
+func (c Chunk) Parts() iter.Seq[Chunk] {
+	return func(yield func(Chunk) bool) {
+		for len(c.Audio) > 0 {
+			part := c
+			part.File, part.Offset = PartName(c.File, c.Offset/PartBytes), c.Offset%PartBytes
+			length := min(int64(len(c.Audio)), PartBytes-part.Offset)
+			if part.Audio, c.Audio, c.Offset = c.Audio[:length], c.Audio[length:], c.Offset+length; !yield(part) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package recording
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"stayline/internal/ledger/notes"
+	"stayline/internal/ledger/outbox"
+	"stayline/internal/media"
+	"stayline/internal/sounds"
+)
+
+const (
+	bytesPerMS = media.Channels * media.SampleRate / 1000
+	// leastGapMS is more than a few lost packets.
+	leastGapMS = 100
+	// maxLost bounds the Lost gaps of a recording. Those nearest together are listed as one.
+	maxLost = 100
+)
+
+// Sides is a set of channels.
+type Sides uint8
+
+// Both has the first channel, which is the caller's, and the second.
+const Both Sides = 3
+
+func (s Sides) String() string { return [...]string{"", "caller", "callee", "both"}[s&Both] }
+
+// Gap is a stretch that the file has as silence.
+type Gap struct {
+	_               struct{} `cbor:",toarray"`
+	FromMS, UntilMS int64
+	Reason          Reason
+	Sides           Sides
+}
+
+// Assembly makes the Recording of a Draft whose call has ended, one part at a time.
+type Assembly struct {
+	recording Recording
+	marked    []Gap
+	parts     []assembled
+}
+
+type assembled struct {
+	file   sounds.File
+	absent [media.Channels][]Gap
+}
+
+// Assemble begins one.
+func (d *Draft) Assemble(now time.Time) *Assembly {
+	length := d.lengthMS(now)
+	a := &Assembly{recording: Recording{Heading: d.Heading, LengthMS: length}, parts: make([]assembled, 1+max(0, length*bytesPerMS-1)/media.PartBytes)}
+	for i, mark := range d.Marks {
+		gap := Gap{FromMS: mark.MS, UntilMS: length, Reason: mark.Reason, Sides: Both}
+		if i+1 < len(d.Marks) {
+			gap.UntilMS = min(d.Marks[i+1].MS, length)
+		}
+		if gap.Reason != None && gap.FromMS < gap.UntilMS {
+			a.marked = append(a.marked, gap)
+		}
+	}
+	return a
+}
+
+// Parts returns those to be joined. The last comes first, since only its chunks may still be on the way.
+func (a *Assembly) Parts() (ids []sounds.ID) {
+	for part := range slices.Backward(a.parts) {
+		id := a.recording.ID
+		id.Part = uint32(part)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// Join returns a part's file, given its chunks. It may be repeated. A later part that has no sound has no file.
+func (a *Assembly) Join(id sounds.ID, chunks []sounds.Chunk) []byte {
+	start := int64(id.Part) * media.PartBytes
+	audio := overlay(chunks, min(media.PartBytes, max(1, a.recording.LengthMS)*bytesPerMS-start))
+	within := func(ms int64) int64 { return min(max(0, ms*bytesPerMS-start), int64(len(audio))) }
+	for _, gap := range a.marked { // The anchor learns of each a moment after its mark.
+		if gap.Reason != Codec {
+			for i := range audio[within(gap.FromMS):within(gap.UntilMS)] {
+				audio[within(gap.FromMS)+int64(i)] = media.Absent
+			}
+		}
+	}
+	part := &a.parts[id.Part]
+	for channel := range part.absent {
+		part.absent[channel] = absentIn(audio, channel, start/bytesPerMS)
+	}
+	sounding := len(bytes.TrimRight(audio, string(rune(media.Absent))))
+	if id.Part == 0 {
+		sounding = max(1, sounding)
+	}
+	audio = audio[:sounding+sounding%media.Channels]
+	part.file = sounds.NewFile(id, audio)
+	return audio
+}
+
+// overlay takes each sample from whichever chunk has it, and sound before silence. In a drain two holders share the packets.
+func overlay(chunks []sounds.Chunk, length int64) []byte {
+	audio, filled := bytes.Repeat([]byte{media.Absent}, int(length)), int64(0)
+	for _, c := range sounds.InOrder(chunks) {
+		to := audio[min(c.Offset, length):]
+		from := c.Audio[:min(len(c.Audio), len(to))]
+		shared := min(max(0, filled-c.Offset), int64(len(from)))
+		for i, code := range from[:shared] {
+			if code != media.Absent && (code != media.Quiet || to[i] == media.Absent) {
+				to[i] = code
+			}
+		}
+		copy(to[shared:], from[shared:])
+		filled = max(filled, c.Offset+int64(len(from)))
+	}
+	return audio
+}
+
+// absentIn looks at one sample in each millisecond.
+func absentIn(audio []byte, channel int, startMS int64) (gaps []Gap) {
+	for at := channel; at < len(audio); at += bytesPerMS {
+		if ms := startMS + int64(at/bytesPerMS); audio[at] == media.Absent {
+			gaps = extend(gaps, Gap{FromMS: ms, UntilMS: ms + 1, Reason: Lost, Sides: 1 << channel}, 0)
+		}
+	}
+	return gaps
+}
+
+// extend adds a gap that begins no sooner than the last, and joins the two if they are at most so far apart.
+func extend(gaps []Gap, next Gap, apartMS int64) []Gap {
+	if len(gaps) == 0 || next.FromMS-gaps[len(gaps)-1].UntilMS > apartMS {
+		return append(gaps, next)
+	}
+	last := &gaps[len(gaps)-1]
+	last.UntilMS, last.Sides = max(last.UntilMS, next.UntilMS), last.Sides|next.Sides
+	return gaps
+}
+
+func joined(gaps []Gap, apartMS int64) (fewer []Gap) {
+	for _, gap := range slices.SortedStableFunc(slices.Values(gaps), byStart) {
+		fewer = extend(fewer, gap, apartMS)
+	}
+	return fewer
+}
+
+func byStart(a, b Gap) int { return cmp.Compare(a.FromMS, b.FromMS) }
+
+// lost returns where sound is absent though no mark says so.
+func (a *Assembly) lost() (lost []Gap) {
+	for channel := range media.Channels {
+		var absent []Gap
+		for _, part := range a.parts {
+			absent = append(absent, part.absent[channel]...)
+		}
+		for _, gap := range joined(absent, 0) {
+			for _, marked := range a.marked {
+				if marked.FromMS < gap.UntilMS && marked.UntilMS > gap.FromMS {
+					before := gap
+					before.UntilMS, gap.FromMS = marked.FromMS, marked.UntilMS
+					lost = append(lost, before)
+				}
+			}
+			lost = append(lost, gap)
+		}
+	}
+	lost = joined(slices.DeleteFunc(lost, func(g Gap) bool { return g.UntilMS-g.FromMS < leastGapMS }), 0)
+	for apart := int64(leastGapMS); len(lost) > maxLost; apart *= 2 {
+		lost = joined(lost, apart)
+	}
+	return lost
+}
+
+// Close stores the Recording in place of its draft, once each part is joined and its file is durable. It fails only if
+// the draft is gone. With notify, the tenant's webhook is told.
+func (a *Assembly) Close(now time.Time, notify bool) notes.Txn {
+	r := a.recording
+	r.File, r.Gaps = a.parts[0].file, slices.SortedStableFunc(slices.Values(slices.Concat(a.marked, a.lost())), byStart)
+	txn := Restore(r.note())
+	for _, part := range a.parts[1:] {
+		if part.file.Samples > 0 {
+			add(&txn, r.Tenant, r.partNote(part.file), part.file)
+		}
+	}
+	if notify {
+		txn.Put = append(txn.Put, Hooks.Note(outbox.Item{About: r.Key(), Due: now}))
+	}
+	return txn
+}

@@ -1,0 +1,124 @@
+// Package recording says what the ledger's notes about recorded calls are, and how chunks become one playable file.
+//
+//	a call stores a Draft, and again with each Mark ─► an anchor's media.Track appends chunks ─► the call ends
+//	  ─► members make a file of each part with an Assembly ─► one write replaces the Draft with a Recording
+//
+// It is plain data and pure functions, so calls, members and the simulation share it.
+package recording
+
+import (
+	"bytes"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/media"
+	"stayline/internal/sounds"
+)
+
+// Reason says why a stretch has no sound. The values are stored.
+type Reason uint8
+
+// The reasons.
+const (
+	None     Reason = iota // It is being recorded.
+	Paused                 // By an order.
+	Stopped                // By an order, or the call's end.
+	Held                   // Nobody was talking to anybody, as on hold or in a transfer.
+	Excluded               // A phone that is never recorded took part.
+	Codec                  // The ends used one that cannot be decoded.
+	Lost                   // It never arrived, or was not stored.
+)
+
+func (r Reason) String() string {
+	return [...]string{"", "pause", "stop", "hold", "excluded", "codec", "lost"}[min(r, Lost)]
+}
+
+// Mark begins a stretch, which lasts until the next.
+type Mark struct {
+	_      struct{} `cbor:",toarray"`
+	MS     int64    // Since the recording began.
+	Reason Reason
+}
+
+// Heading says whose recording it is, and of which call as that tenant saw it.
+type Heading struct {
+	Tenant notes.Tenant  `cbor:"1,keyasint" level:"2"`
+	ID     sounds.ID     `cbor:"2,keyasint" level:"2"`
+	At     media.Instant `cbor:"3,keyasint" level:"2"`
+	From   string        `cbor:"4,keyasint,omitempty" level:"2"`
+	To     string        `cbor:"5,keyasint,omitempty" level:"2"`
+	// Parties are the tenant's phones and outside numbers that were recorded.
+	Parties []string `cbor:"6,keyasint,omitempty" level:"2"`
+}
+
+// Draft is a recording whose call may still go on.
+type Draft struct {
+	Heading `cbor:"1,keyasint" level:"2"`
+	Marks   []Mark `cbor:"2,keyasint,omitempty" level:"2"`
+}
+
+// draftSign begins the note of a Draft, and that of no other kind.
+const draftSign = "R"
+
+// ReadDraft reports whether a note under sounds.DraftPrefix is a recording's.
+func ReadDraft(note notes.Note) (Draft, bool) {
+	value, signed := bytes.CutPrefix(note.Value, []byte(draftSign))
+	if !signed {
+		return Draft{}, false
+	}
+	d, err := codec.Decode[Draft](value)
+	return d, err == nil
+}
+
+func (d *Draft) encode() []byte { return append([]byte(draftSign), codec.Encode(d)...) }
+
+// Begin must be done before the first chunk is recorded. It fails if the store for sound is unavailable, or the tenant's
+// recordings take quota bytes. One that has begun is never refused.
+func (d *Draft) Begin(quota int64) (txn notes.Txn) {
+	txn.If = []notes.Condition{{Key: UsedKey(d.Tenant), Test: notes.Below, N: quota}}
+	sounds.Begin(&txn, d.ID, d.encode())
+	return txn
+}
+
+// Update fails unless Begin was done.
+func (d *Draft) Update() notes.Txn {
+	key := sounds.DraftKey(d.ID)
+	return notes.Txn{If: []notes.Condition{notes.Present(key)}, Put: []notes.Note{{Key: key, Value: d.encode()}}}
+}
+
+// RefusedBy reports whether a transaction that has failed at a key shows that the draft was not stored.
+func (d *Draft) RefusedBy(key string) bool { return key == sounds.DraftKey(d.ID) }
+
+// Reason is that of the present stretch.
+func (d *Draft) Reason() Reason {
+	if len(d.Marks) == 0 {
+		return None
+	}
+	return d.Marks[len(d.Marks)-1].Reason
+}
+
+// maxMarks bounds a draft. The stretches that it forgets are listed as Lost.
+const maxMarks = 500
+
+// Mark begins a stretch, and reports whether that differs from the last.
+func (d *Draft) Mark(now time.Time, reason Reason) bool {
+	if reason == d.Reason() {
+		return false
+	}
+	next := Mark{MS: max(0, int64(media.InstantOf(now)-d.At)), Reason: reason}
+	if len(d.Marks) > 0 { // An heir's clock may be behind.
+		next.MS = max(next.MS, d.Marks[len(d.Marks)-1].MS)
+	}
+	d.Marks = append(d.Marks[max(0, len(d.Marks)+1-maxMarks):], next)
+	return true
+}
+
+// lengthMS leaves out what follows the last conversation. A call that was written off has no last mark, and ends by now.
+func (d *Draft) lengthMS(now time.Time) int64 {
+	length := max(0, int64(media.InstantOf(now)-d.At))
+	for i := len(d.Marks) - 1; i >= 0 && d.Marks[i].Reason != None && d.Marks[i].Reason != Codec && d.Marks[i].Reason != Paused; i-- {
+		length = d.Marks[i].MS
+	}
+	return length
+}

@@ -25,6 +25,9 @@ func (j *judge) answerWitnessed(e *end) bool {
 // leavingWitnessed reports whether it can know when the end left. Its BYE, or its answer to ours, tells that unless a
 // fault comes between. So does an anchor that listened until the record was written, if the end had never paused.
 func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
+	if e.holding && j.lostByes(e) > 2 { // Nothing tells the fourth copy from a later one.
+		return false
+	}
 	left := j.leaving(e, record)
 	around := span{min(left.from, record.EndedAt.Sub(epoch)), left.to + unsavedTime}
 	if (e.sentBye() || e.Cause == trace.RemoteBye) && !j.disturbedIn(e, around) {
@@ -42,6 +45,16 @@ func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
 		}
 	}
 	return false
+}
+
+// lostByes counts the copies of the end's BYE that the network has lost.
+func (j *judge) lostByes(e *end) (n int) {
+	for _, d := range j.world.street.datagrams {
+		if d.lost && d.from == e.party && bytes.HasPrefix(d.data, []byte("BYE ")) && bytes.Contains(d.data, []byte(e.DialogID())) {
+			n++
+		}
+	}
+	return n
 }
 
 // passesForCut reports whether the end's audio stopped just as a fault suspended servers, or together with another's. A server

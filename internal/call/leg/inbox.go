@@ -132,7 +132,9 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.In.send(s.Side)
 	case repeated:
 		if req.Method == sipgo.BYE {
-			s.Life.HungUpAgain(s.arrival(e), s.Now)
+			if s.Life.HungUpAgain(s.arrival(e), s.Now); s.Life.DrawsCopy() {
+				s.Replies.bye = new(server) // An heir goes on drawing.
+			}
 		}
 		if s.Replies.bye == nil {
 			earlier.send(s.Side, server)

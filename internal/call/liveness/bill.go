@@ -64,6 +64,9 @@ func (e *Evidence) Bill() Bill {
 }
 
 func (e *Evidence) end() Moment {
+	if sent := e.silentBye(); !sent.At.IsZero() {
+		return sent.Sooner(Exactly(e.GoneBy))
+	}
 	m := Moment{Earliest: e.proved(), At: e.Known(), Latest: e.GoneBy}
 	if e.GoneBy.Sub(m.At) < closeEnough {
 		m.At = e.GoneBy

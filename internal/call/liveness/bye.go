@@ -72,6 +72,8 @@ type bye struct {
 	disownedAt time.Time
 	// stalledAt is when a probe was made that had had no response as the end left. Its connection may have stalled.
 	stalledAt time.Time
+	// prompt says that an earlier owner found that no fault had delayed the first copy.
+	prompt bool
 }
 
 func (b *bye) add(a Arrival, now time.Time) {
@@ -97,7 +99,7 @@ func (e *Evidence) denied(a *Arrival) bool {
 
 // datesBye is dates for a BYE. One that comes well after a 481 is no first copy, whatever else is known.
 func (e *Evidence) datesBye(a *Arrival) bool {
-	return e.dates(a) && !e.denied(a) && !txn.Due(e.bye.disownedAt, a.At.Add(-txn.T1))
+	return e.bye.prompt || e.dates(a) && !e.denied(a) && !txn.Due(e.bye.disownedAt, a.At.Add(-txn.T1))
 }
 
 // hungUpAt returns when the end sent its BYE, or zero if it has sent none or nothing dates that.
@@ -124,7 +126,7 @@ func (e *Evidence) sentBy(a *Arrival) time.Time {
 	case a.MayBeThird: // Likewise, unless its copies or its audio tell more.
 		return cmp.Or(e.bye.datedByCopies(), a.At.Add(-thirdCopy/2))
 	}
-	return a.At
+	return cmp.Or(e.silentBye().At, a.At)
 }
 
 // countsCopies reports whether the BYE's copies follow their timer.

@@ -49,6 +49,8 @@ type Evidence struct {
 	// Reinvited rises. A re-INVITE came then, which may have been of any age, and whose response the end has acknowledged.
 	// It does that after hanging up too, but then it is still repeating its BYE.
 	Reinvited time.Time `level:"2"`
+	// ByeAt falls. Its BYE first came then. It is zero at an heir that was not told.
+	ByeAt time.Time `level:"2"`
 
 	// These rise. Each is when the last request was made that
 	echoed  time.Time // was OPTIONS and got a 200,

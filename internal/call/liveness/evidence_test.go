@@ -169,7 +169,8 @@ func TestDoubtSpansWhatNobodyWitnessed(t *testing.T) {
 		earliest, latest float64
 		tell             func(s *story)
 	}{
-		{"a BYE without a fault", 60, 60, func(s *story) { s.bye(60, false) }},
+		{"a BYE without a fault", 60, 60, func(s *story) { s.bye(60, false); s.HungUpAgain(Arrival{At: at(60.5)}, at(60.5)) }},
+		{"the same, if no copy follows", 28, 60, func(s *story) { s.bye(60, false) }},
 		{"a late BYE", 20, 31, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
 		{"the same, with an anchor that listened throughout", 26, 26.15, stopAt26(time.Minute)},
 		{"the same, with one that was frozen", 26, 31, stopAt26(time.Second)},

@@ -104,8 +104,7 @@ func (w *Watch) HoldsBye() bool { return w.inquiry != nil && w.inquiry.stage == 
 // HungUp takes the end's BYE, after Leave.
 func (w *Watch) HungUp(a Arrival, now time.Time) {
 	if q := w.inquiry; q != nil {
-		lower(&w.GoneBy, a.At)
-		w.bye.add(a, now)
+		w.addBye(a, now)
 		w.findings |= saidBye
 		q.part(unsaid, gone)
 		q.copyDue = w.copyDue()
@@ -115,15 +114,23 @@ func (w *Watch) HungUp(a Arrival, now time.Time) {
 // HungUpAgain takes a further copy of that.
 func (w *Watch) HungUpAgain(a Arrival, now time.Time) {
 	if w.inquiry != nil && w.bye.first() != nil {
-		lower(&w.GoneBy, a.At)
-		w.bye.add(a, now)
+		w.addBye(a, now)
 	}
+}
+
+func (e *Evidence) addBye(a Arrival, now time.Time) {
+	lower(&e.GoneBy, a.At)
+	lower(&e.ByeAt, a.At)
+	e.bye.add(a, now)
 }
 
 // copyDue returns until when to wait for a copy of a BYE that nothing else dates, or zero if that would add little to the bill.
 func (w *Watch) copyDue() time.Time {
+	if w.undated() {
+		return w.datingCopyDue()
+	}
 	a := w.bye.first()
-	if a == nil || !w.countsCopies(a) || w.dates(a) && !a.MayBeThird {
+	if a == nil || w.bye.prompt || !w.countsCopies(a) || w.dates(a) && !a.MayBeThird {
 		return time.Time{}
 	}
 	talked, _ := w.flowedUntil()
@@ -244,8 +251,9 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	q := w.inquiry
 	proved := w.GoneBy.Sub(w.shown()) < closeEnough
 	w.review(now, ways, proved)
-	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved)
 	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways)
+	mayDate := drawing && w.undated() && !w.audio.lastAt.IsZero() // Many ends send RTCP as they hang up.
+	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved || mayDate)
 	next.TestStack = !drawing && w.wantsTest(now) // A stack may keep the dialog until its BYE is answered.
 	if txn.Due(q.due, now) || !wantsAnchor && !next.TestStack && !drawing && !awaitsBye && q.stage == gone {
 		w.conclude(now, ways)

@@ -15,6 +15,7 @@ type Stored struct {
 	Crossed   time.Time `cbor:"31,keyasint,omitzero"`
 	Reinvited time.Time `cbor:"101,keyasint,omitzero" level:"2"`
 	RangAt    time.Time `cbor:"102,keyasint,omitzero" level:"2"`
+	ByeAt     time.Time `cbor:"103,keyasint,omitzero" level:"2"`
 	Answer    Answer    `cbor:"10,keyasint,omitzero"`
 
 	Touch    Touch     `cbor:"2,keyasint,omitempty"`
@@ -88,6 +89,10 @@ func (w *Watch) store() *Stored {
 		s.Inquiry = &StoredInquiry{
 			GoneBy: w.GoneBy, Stage: q.stage, Due: q.due, Over: q.over, Spoke: q.spoke, HungUp: w.found(saidBye), Disowned: q.parting == disowned,
 		}
+		sent := w.silentBye()
+		if lower(&s.Inquiry.GoneBy, sent.Latest); sent.Earliest.Before(sent.At) && !w.ByeAt.IsZero() {
+			s.Seen, s.ByeAt = sent.Earliest, w.ByeAt
+		}
 	}
 	return s
 }
@@ -104,6 +109,10 @@ func (s *Stored) Watch() Watch {
 		w.GoneBy, w.inquiry = q.GoneBy, &inquiry{stage: q.Stage, due: q.Due, over: q.Over, spoke: q.Spoke}
 		if q.HungUp {
 			w.findings |= saidBye
+		}
+		if !s.ByeAt.IsZero() {
+			w.addBye(Arrival{At: s.ByeAt}, s.ByeAt)
+			w.bye.prompt, w.inquiry.copyDue = true, s.ByeAt
 		}
 		if q.Disowned {
 			w.inquiry.parting = disowned

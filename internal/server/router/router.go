@@ -189,10 +189,10 @@ func (r *Router) LookUp(message peer.ToOwner) {
 	}
 }
 
-// repeats reports whether a message is a retransmission of another.
+// repeats reports whether a message is a retransmission of another. A BYE's later copies are kept, since they date it.
 func repeats(a, b peer.ToOwner) bool {
 	return a.SIP != nil && b.SIP != nil && a.SIP.Flow == b.SIP.Flow && a.SIP.Rerouted == b.SIP.Rerouted && !a.SIP.At.Before(b.SIP.At) &&
-		bytes.Equal(a.SIP.Text(), b.SIP.Text())
+		(!isBye(a.SIP) || a.SIP.At.Sub(b.SIP.At) < txn.T1/2) && bytes.Equal(a.SIP.Text(), b.SIP.Text())
 }
 
 func (r *Router) readHead(id ident.CallID, l *lookup) {

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/trace"
+)
+
+// hangUpUnheard has a silent end hang up while the network loses its BYE for the given time.
+func (s *stage) hangUpUnheard(lost time.Duration) (caller, callee *end) {
+	caller, callee = s.heldByCallee()
+	s.pause(10 * time.Second)
+	s.world.street.dropped = "BYE "
+	callee.HangUp(trace.HungUp)
+	s.pause(lost)
+	s.world.street.dropped = ""
+	return caller, callee
+}
+
+func TestASilentEndIsNotBilledForTheLostCopiesOfItsBye(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{200 * time.Millisecond, time.Second, 3 * time.Second}, func(s *stage, lost time.Duration) {
+		caller, callee := s.hangUpUnheard(lost)
+		s.expectBill(caller, callee, 100*time.Millisecond)
+		// The fourth copy looks like every later one.
+		if doubt := s.recordOf(caller).DoubtMS; doubt > 0 != (lost > time.Second) {
+			s.broken("the doubt is %d ms", doubt)
+		}
+	})
+}
+
+func TestAnHeirDatesTheByeWhoseCopyItsOwnerWaitedFor(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.hangUpUnheard(time.Second)
+		s.pause(time.Second)
+		s.world.faults.strike(Fault{Kind: Crash}, s.world.routes[s.alice.server.Addr()].node)
+		s.expectBill(caller, callee, 100*time.Millisecond)
+	})
+}
+
+func TestOnlyASilentEndWaitsForTheAnswerToItsBye(t *testing.T) {
+	tellEach(t, Plan{}, []bool{false, true}, func(s *stage, silent bool) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		want, byes := 2, 0
+		if silent {
+			s.hold(callee, caller, true)
+			want++
+		}
+		s.pause(10 * time.Second)
+		s.world.street.detain = func(data []byte, _ func()) bool {
+			if bytes.HasPrefix(data, []byte("BYE ")) {
+				byes++
+			}
+			return false
+		}
+		if callee.HangUp(trace.HungUp); !s.await(200*time.Millisecond, caller.Over) {
+			s.broken("the other end was not cleared at once")
+		}
+		if s.pause(5 * time.Second); byes != want {
+			s.broken("%d BYEs were sent, want %d", byes, want)
+		}
+	})
+}
+
+func TestCopiesOfAByeReachALegThatHasChangedCalls(t *testing.T) {
+	replaySeeds(t, DrawDrains, map[string][]uint64{"the look-up of its owner dropped them as repeats": {31000009, 31000089}})
+}

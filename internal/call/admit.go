@@ -6,6 +6,7 @@ import (
 	"stayline/internal/call/codes"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/path"
+	"stayline/internal/call/queue"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -101,6 +102,10 @@ func (s *step) invited(e Invited) {
 		ambiguous := meant.PicksUp && target.Emergency && s.Emergency && s.mayRunScripts()
 		if ambiguous && !s.Excused && !l.Deaf() {
 			s.startScript(l, choiceFor(meant), target, &dialler{Hops: hops - 1, Location: locationIn(req)})
+			return
+		}
+		if status, is := queue.Codes[meant.Code.Kind]; is && s.mayRunScripts() {
+			s.startScript(l, program{Login: &queue.Login{Status: status}}, target, &dialler{})
 			return
 		}
 		if target.Kind == routing.Setting && s.mayRunScripts() {

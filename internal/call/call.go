@@ -16,6 +16,7 @@ import (
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/transfer"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/records"
 	"stayline/internal/sip/txn"
@@ -55,6 +56,14 @@ type call struct {
 	ScriptSerial uint32    `cbor:"37,keyasint,omitempty" level:"2"`
 
 	Orders order.Log `cbor:"81,keyasint,omitempty" level:"2"`
+
+	// Owed is what the next save is to write to the notes, and Paid counts such writes.
+	Owed *notes.Txn `cbor:"120,keyasint,omitempty" level:"2"`
+	Paid uint32     `cbor:"121,keyasint,omitempty" level:"2"`
+	// Unlisted counts the legs that have no line in the record.
+	Unlisted LegID `cbor:"122,keyasint,omitempty" level:"2"`
+	// StandIn is the caller of a call that the cluster has begun, until somebody answers. It is no end, and not among Legs.
+	StandIn *leg.Leg `cbor:"123,keyasint,omitempty" level:"2"`
 
 	// Offered says that its owner has given it up, so that the next epoch is no takeover.
 	Offered bool `cbor:"70,keyasint,omitempty"`
@@ -102,6 +111,9 @@ func (c *call) Deadline() time.Time {
 }
 
 func (c *call) leg(id LegID) *leg.Leg {
+	if c.StandIn != nil && id == callerLeg {
+		return c.StandIn
+	}
 	return c.findLeg(func(l *leg.Leg) bool { return l.ID == id })
 }
 

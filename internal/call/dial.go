@@ -80,7 +80,7 @@ func (d *dialler) settle(s *step) {
 func (d *dialler) answerBy(s *step, branch int) bool {
 	waiting, b := s.leg(d.For), d.Branches[branch]
 	switch {
-	case !s.mayRunScripts():
+	case !s.mayRunScripts(), s.offering():
 		b.Fail(routing.NotFound, false)
 		return true
 	case transfers{s}.inDoubt(s.Now):
@@ -164,7 +164,7 @@ func (d *dialler) dialPhone(s *step, branch int, phone Phone, contact registrar.
 		return
 	}
 	way, found := path.ToPhone(s.View, s.Home, contact)
-	if !found || s.LastLeg >= maxLegs {
+	if !found || s.legsSoFar() >= maxLegs {
 		return
 	}
 	tenant, _ := s.Directory.Tenant(phone.Tenant)
@@ -258,7 +258,7 @@ func (d *dialler) passEarlyMedia(s *step, l *leg.Leg) bool {
 	rival := s.findLeg(func(other *leg.Leg) bool {
 		return other != l && other.Calling() && (other.Place.Vigil.Rang || !other.Place.Emergency && !l.Place.Emergency)
 	})
-	if rival != nil || s.Transfer != nil || !pairing.MayHearEarly(s.leg(d.For), l) {
+	if rival != nil || s.Transfer != nil || s.offering() || !pairing.MayHearEarly(s.leg(d.For), l) {
 		return false
 	}
 	s.Pair[1] = l.ID
@@ -330,8 +330,17 @@ func (d *dialler) won(s *step, winner *leg.Leg) {
 	d.close(s, winner)
 }
 
-// close ends the hunt, and connects the waiting leg to the given one.
+// close ends the hunt at the leg that has taken the call.
 func (d *dialler) close(s *step, winner *leg.Leg) {
+	if s.offering() {
+		d.closeOffer(s, winner)
+	} else {
+		d.connect(s, winner)
+	}
+}
+
+// connect puts the waiting leg through to the winner.
+func (d *dialler) connect(s *step, winner *leg.Leg) {
 	s.learnCallee(s.leg(d.For), winner, d.wayOut(s, winner))
 	s.learnCaller(winner, s.leg(d.For))
 	s.endHunt(true)
@@ -370,6 +379,9 @@ func (s huntLegs) world() hunt.World { return hunt.World{Now: s.Now, Directory: 
 func (s huntLegs) add(branch int, party routing.Party, way path.Path) *leg.Leg {
 	l := s.addLeg(leg.Preparing, party, way)
 	l.Place.Branch, l.Ours, l.CallID = branch, true, s.NewCallID()
+	if s.occupy(l, party.Tenant, party.Number); s.offering() {
+		s.occupy(l, s.Script.Target.Tenant, s.Hunt.agentOf(l))
+	}
 	return l
 }
 
@@ -404,7 +416,7 @@ func (s huntLegs) Cancel(branch int) {
 }
 
 func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
-	if s.LastLeg >= maxLegs {
+	if s.legsSoFar() >= maxLegs {
 		return
 	}
 	b, flow := s.Hunt.Branches[branch], attempt.Flow

@@ -42,6 +42,9 @@ func (c *call) usesOf(l *leg.Leg) (uses []Scope) {
 func (c *call) Uses() (uses []Scope) {
 	for _, l := range c.Legs {
 		uses = append(uses, c.usesOf(l)...)
+		for _, agent := range l.Place.Occupies {
+			uses = append(uses, Scope(agent))
+		}
 	}
 	return uses
 }

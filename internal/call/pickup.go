@@ -151,9 +151,9 @@ func (p *pickup) missed(s *step) {
 func (p *pickup) mayTake(ringing *call, picker *leg.Leg) bool {
 	if p.Parked {
 		slot, parked := ringing.Script.slot()
-		return parked && slot == p.Wanted && ringing.Transfer == nil && ringing.leg(ringing.Script.For).State == leg.Up && ringing.LastLeg < maxLegs
+		return parked && slot == p.Wanted && ringing.Transfer == nil && ringing.leg(ringing.Script.For).State == leg.Up && ringing.legsSoFar() < maxLegs
 	}
-	if ringing.Hunt == nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.LastLeg >= maxLegs {
+	if ringing.Hunt == nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.legsSoFar() >= maxLegs {
 		return false
 	}
 	return slices.ContainsFunc(ringing.Legs, func(l *leg.Leg) bool {

@@ -4,6 +4,7 @@ import (
 	"stayline/internal/call/codes"
 	"stayline/internal/call/menu"
 	"stayline/internal/call/parking"
+	"stayline/internal/call/queue"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
 	"stayline/internal/call/voicemail"
@@ -19,6 +20,9 @@ type program struct {
 	Parked    *parking.Parked    `cbor:"5,keyasint,omitempty"`
 	Retrieval *parking.Retrieval `cbor:"6,keyasint,omitempty"`
 	Change    *codes.Change      `cbor:"7,keyasint,omitempty"`
+	Caller    *queue.Caller      `cbor:"120,keyasint,omitempty"`
+	Callback  *queue.Callback    `cbor:"121,keyasint,omitempty"`
+	Login     *queue.Login       `cbor:"122,keyasint,omitempty"`
 }
 
 func (p *program) running() script.Program {
@@ -31,6 +35,12 @@ func (p *program) running() script.Program {
 		return p.Deposit
 	case p.Session != nil:
 		return p.Session
+	case p.Caller != nil:
+		return p.Caller
+	case p.Callback != nil:
+		return p.Callback
+	case p.Login != nil:
+		return p.Login
 	case p.Parked != nil:
 		return p.Parked
 	case p.Retrieval != nil:
@@ -46,6 +56,8 @@ func (s *step) programFor(target routing.Target, caller routing.Party) program {
 		return program{Menu: &menu.Menu{Extension: target.Name}}
 	case routing.Mailbox:
 		return program{Deposit: &voicemail.Deposit{Extension: target.Name}}
+	case routing.Queue:
+		return program{Caller: &queue.Caller{Queue: target.Name, Dialled: target.Number, Label: target.Label}}
 	case routing.Parking:
 		return program{Parked: &parking.Parked{By: s.parker(target)}}
 	case routing.Slot:
@@ -83,5 +95,6 @@ func (p *scripted) forTransferee() (target routing.Target, allowed bool) {
 	if slot, parked := p.slot(); parked {
 		target.Kind, target.Name = routing.Slot, slot.Extension
 	}
-	return target, p.Program.Choice == nil && p.Program.Retrieval == nil && p.Program.Change == nil
+	return target, p.Program.Choice == nil && p.Program.Retrieval == nil && p.Program.Change == nil &&
+		p.Program.Login == nil && p.Program.Callback == nil
 }

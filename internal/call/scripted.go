@@ -48,6 +48,10 @@ func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *d
 	caller := s.asCaller(l)
 	tenant, _ := s.Directory.Tenant(target.Tenant)
 	next.Alias, next.Transferor, next.Withheld, next.Music = caller.Alias, caller.Transferor, caller.Withheld && !caller.KeepsName, tenant.Music
+	if target.Kind == routing.Queue {
+		q, _ := s.Directory.Queue(target.Tenant, target.Name)
+		next.Music, next.Target.Label = cmp.Or(q.Music, tenant.Music), cmp.Or(target.Label, q.Name)
+	}
 	if last := s.Script; last != nil {
 		s.endScript()
 		next.Script = last.Script
@@ -58,6 +62,7 @@ func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *d
 
 func (s *step) endScript() {
 	if p := s.Script; p != nil {
+		p.leaveQueue(s)
 		s.Record.Answer(p.Target.Tenant, s.Now.Sub(p.Since))
 		s.ScriptSerial, s.Script, s.released = p.Serial, nil, append(s.released, p.Held()...)
 		s.Note(leg.Scripted)
@@ -88,7 +93,7 @@ func (p *scripted) far(l *leg.Leg) leg.Far {
 		return leg.Far{}
 	}
 	far := l.Player()
-	far.Session.Holding, far.Music = p.Doing() == script.Waits, &p.Music
+	far.Session.Holding, far.Music = p.Doing() == script.Waits || p.Program.Caller.Waits(), &p.Music
 	return far
 }
 
@@ -106,7 +111,7 @@ func (p *scripted) world(s *step, l *leg.Leg) script.World {
 		Line: script.Line{
 			Admitted:  l.Audio.Anchor.IsValid() && !s.awaitsCount(l) && !(transfers{s}).inDoubt(s.Now),
 			Listening: l.State == leg.Up && !l.Unconfirmed() && l.Session.Remote.Known(),
-			Deaf:      l.Deaf(), Holding: l.Session.Holding,
+			Deaf:      l.Deaf(), Holding: l.Session.Holding, Spent: s.legsSoFar() > maxLegs-spareLegs,
 		},
 	}
 }
@@ -146,6 +151,8 @@ func (s *step) settleScript() {
 	case v.Kind == script.Dials:
 		s.startHunt(l, p.onward(s.Directory, v.To), p.Hops, p.Diversions)
 		s.Hunt.Location = p.Location
+	case v.Kind == script.Offers:
+		p.offer(s, v)
 	case v.Kind == script.PicksUp:
 		s.pickUp(v)
 	case s.Transfer != nil:
@@ -191,7 +198,7 @@ func (p *scripted) take(s *step, event Event) {
 	case Adopted:
 		p.Unheard(s.Now.Sub(txn.Latest(e.LastAlive, e.RelayedUntil)))
 	}
-	if isFault(event) {
+	if p.followQueue(s, event); isFault(event) {
 		p.Interrupted(s.Now)
 	}
 }

@@ -54,6 +54,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 	switch e := event.(type) {
 	case Invited:
 		s.invited(e)
+	case CallingBack:
+		s.callingBack(e)
 	case Received:
 		s.received(e)
 	case Located:
@@ -165,6 +167,7 @@ func (s *step) settle() Effects {
 		s.On(l).SettleRequests(s.findLeg(func(next *leg.Leg) bool { return next.CallsBackFrom(l) }) != nil)
 	}
 	s.eachLeg(leg.Side.SettleAudio)
+	s.freeAgents()
 	s.Legs = slices.DeleteFunc(s.Legs, (*leg.Leg).Cleared)
 	return s.effects()
 }
@@ -194,6 +197,7 @@ func (s *step) settleBills() {
 }
 
 func (s *step) effects() Effects {
+	s.payOwed()
 	s.release()
 	out, saving := s.out, s.Saving()
 	if saving == leg.SaveFirst {
@@ -212,6 +216,7 @@ func (s *step) addLeg(state leg.State, party routing.Party, way path.Path) *leg.
 	s.LastLeg++
 	l := leg.New(s.Record.ID, s.Epoch, s.LastLeg, state, party, way, s.Now)
 	s.Legs = append(s.Legs, l)
+	s.occupy(l, party.Tenant, party.Extension)
 	return l
 }
 
@@ -246,7 +251,10 @@ func (s *step) leave(l *leg.Leg) {
 	paired := s.Pair.Remove(l)
 	if l.Contacted() {
 		s.NoteIf(l.Calling(), leg.LegsChanged) // An heir would repeat its INVITE, and so ring it again.
-		s.openBill(l, s.Ended && l.State == leg.Up && paired, s.Now)
+		if !s.leavesUnlisted(l) {
+			s.openBill(l, s.Ended && l.State == leg.Up && paired, s.Now)
+		}
 	}
+	s.wrapUp(l)
 	s.On(l).Leave()
 }

@@ -27,7 +27,7 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	switch {
 	case t == nil:
 		return reply
-	case !s.mayBeTransferred() || s.LastLeg >= maxLegs || l.Queue.Full() || s.Script != nil:
+	case !s.mayBeTransferred() || s.legsSoFar() >= maxLegs || l.Queue.Full() || s.Script != nil:
 		return leg.Reply{Status: sipgo.StatusForbidden}
 	case s.Transfer != nil || l.State != leg.Up || peer == nil || peer.State != leg.Up || peer.Ack.Waiting() || !peer.Described():
 		return leg.Reply{Status: sipgo.StatusRequestPending}
@@ -256,7 +256,7 @@ func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
 func (s transfers) join(o transfers) {
 	t := s.Transfer
 	replaced := o.replacedBy(t)
-	if !o.mayGiveAway(replaced, t.Party) || int(s.LastLeg)+len(o.Legs) > maxLegs {
+	if !o.mayGiveAway(replaced, t.Party) || s.legsSoFar()+len(o.Legs) > maxLegs {
 		s.failed(noSuchCall)
 		return
 	}
@@ -277,6 +277,7 @@ func (s transfers) join(o transfers) {
 			return
 		}
 	}
+	o.withdrawOffer()
 	s.Record.Absorb(&o.Record)
 	known := o.Record.For(t.Party.Tenant)
 	if replaced.ID != callerLeg {

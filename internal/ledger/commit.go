@@ -93,7 +93,7 @@ func (s *State) transactOnce(txn *notes.Txn, id ident.CallID) notes.Result {
 
 func (s *State) transact(txn *notes.Txn, h *holder) (result notes.Result) {
 	for _, condition := range txn.If {
-		if !s.satisfies(condition) {
+		if !s.satisfies(condition, h) {
 			return notes.Result{Failed: condition.Key}
 		}
 	}
@@ -102,10 +102,10 @@ func (s *State) transact(txn *notes.Txn, h *holder) (result notes.Result) {
 		if free < 0 {
 			return notes.Result{}
 		}
-		result.Held = txn.Hold[free]
+		result.Held = s.giveTurn(txn.Hold[free])
 	}
 	if h != nil {
-		s.rehold(h, txn.Release, result.Held)
+		s.rehold(h, txn.Release, append(txn.Taken(), result.Held))
 	}
 	for _, note := range txn.Put {
 		s.putNote(note.Key, note.Value)
@@ -121,7 +121,7 @@ func (s *State) transact(txn *notes.Txn, h *holder) (result notes.Result) {
 	return result
 }
 
-func (s *State) satisfies(condition notes.Condition) bool {
+func (s *State) satisfies(condition notes.Condition, h *holder) bool {
 	switch value := s.note(condition.Key); condition.Test {
 	case notes.Equals:
 		return bytes.Equal(value, condition.Value)
@@ -129,6 +129,10 @@ func (s *State) satisfies(condition notes.Condition) bool {
 		return value != nil && bytes.HasPrefix(value, condition.Value)
 	case notes.Below:
 		return notes.Count(value) < condition.N
+	case notes.Fewer:
+		return int64(s.count(notes.Under(condition.Key))) < condition.N
+	case notes.Takes:
+		return h != nil && s.mayHold(h, condition.Key) && s.uses[condition.Key] == 0
 	}
 	return false
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -45,18 +46,31 @@ func (s *State) mayHold(h *holder, name string) bool {
 	return slices.Contains(h.holds, name) || s.note(notes.HoldKey(name)) == nil
 }
 
-// rehold gives up some names, and then takes one unless that is empty.
-func (s *State) rehold(h *holder, release []string, take string) {
+// giveTurn makes a name that has a notes.Turn the last ticket of its line.
+func (s *State) giveTurn(name string) string {
+	if line, rest, is := strings.Cut(name, notes.Turn); is {
+		return fmt.Sprintf("%s%0*x%s", line, notes.TurnLength, uint64(s.next()), rest)
+	}
+	return name
+}
+
+// rehold gives up some names, and then takes those that are not empty.
+func (s *State) rehold(h *holder, release, take []string) {
 	h.holds = slices.DeleteFunc(h.holds, func(name string) bool {
-		released := slices.Contains(release, name)
+		released := slices.ContainsFunc(release, func(given string) bool {
+			line, _, isTicket := strings.Cut(given, notes.Turn)
+			return given == name || isTicket && strings.HasPrefix(name, line)
+		})
 		if released {
 			s.putNote(notes.HoldKey(name), nil)
 		}
 		return released
 	})
-	if take != "" && !slices.Contains(h.holds, take) {
-		h.holds = append(h.holds, take)
-		s.putNote(notes.HoldKey(take), []byte(h.id))
+	for _, name := range take {
+		if name != "" && !slices.Contains(h.holds, name) {
+			h.holds = append(h.holds, name)
+			s.putNote(notes.HoldKey(name), []byte(h.id))
+		}
 	}
 }
 

@@ -52,6 +52,7 @@ var (
 		query[ListChanges, Changes](), query[FindOldest, Oldest](), query[Count, Census](), early(query[GetStatus, Status]()),
 		query[ListNotes, NotePage](), query[GetBacklog, Backlog](),
 		query[FindNotes, FoundNotes](),
+		query[ListWaiting, Waiting](), query[Survey, Surveyed](), query[Tally, Tallied](),
 	}
 	tags = tagsOf(commands, queries)
 )

@@ -48,12 +48,15 @@ type Record struct {
 	DoubtMS int64 `json:"doubt_ms" cbor:"100,keyasint,omitempty" level:"1"`
 	// Reached lists the other tenants whose numbers it rang.
 	Reached []Reached `json:"reached,omitempty" cbor:"24,keyasint,omitempty"`
+	// Queues has each stay in a queue, in order.
+	Queues []Visit `json:"queues,omitempty" cbor:"120,keyasint,omitempty" level:"2"`
 }
 
 // In returns a copy for output, with its times in that zone, and with lists that JSON shows as lists even if they are empty.
 func (r Record) In(zone *time.Location) Record {
 	r.Legs, r.Owners = append([]Leg{}, r.Legs...), append([]Owner{}, r.Owners...)
 	r.Transfers, r.Reached = append([]Transfer(nil), r.Transfers...), slices.Clone(r.Reached)
+	r.Queues = slices.Clone(r.Queues)
 	if r.AnsweredAt != nil {
 		r.AnsweredAt = new(*r.AnsweredAt)
 	}
@@ -142,6 +145,9 @@ func (r *Record) times() []*time.Time {
 	}
 	for i := range r.Transfers {
 		all = append(all, &r.Transfers[i].At)
+	}
+	for i := range r.Queues {
+		all = append(all, &r.Queues[i].JoinedAt)
 	}
 	for i := range r.Reached {
 		all = append(all, &r.Reached[i].At)

@@ -51,6 +51,7 @@ func (r Record) For(tenant string) Record {
 	view := r
 	view.Legs = slices.DeleteFunc(slices.Clone(r.Legs), func(l Leg) bool { return foreign(l.Tenant) })
 	view.Transfers = slices.DeleteFunc(slices.Clone(r.Transfers), func(t Transfer) bool { return foreign(t.Tenant) })
+	view.Queues = slices.DeleteFunc(slices.Clone(r.Queues), func(v Visit) bool { return foreign(v.Tenant) })
 	view.Reached = nil
 	i := slices.IndexFunc(r.Reached, func(reached Reached) bool { return reached.Tenant == tenant })
 	if i < 0 {

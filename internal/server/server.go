@@ -3,6 +3,7 @@
 //	edge       takes messages from phones and carriers, and places new calls; admission decides which are let in
 //	router     brings each message to its call's owner
 //	owner      runs the calls that this server owns
+//	dispatch   tells callers in queues which agents are free
 //	callstore  is the one door to what is stored for each call
 //	holder     holds service addresses, and carries out owners' orders on them
 //	takeover   replaces a lost server, and drain empties this one; plan says who gets what
@@ -26,6 +27,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/admission"
 	"stayline/internal/server/callstore"
+	"stayline/internal/server/dispatch"
 	"stayline/internal/server/drain"
 	"stayline/internal/server/edge"
 	"stayline/internal/server/health"
@@ -66,6 +68,7 @@ type Server struct {
 	owner     *owner.Owner
 	edge      *edge.Edge
 	admission *admission.Queue
+	queues    *dispatch.Dispatcher
 	drain     *drain.Drain
 	trunks    Trunks
 }
@@ -112,6 +115,7 @@ func New(cfg Config, view *cluster.View) *Server {
 		s.entry.Publish()
 		s.copies.Check()
 	})
+	loop.Every(cfg.Loop, dispatch.SweepEvery, s.queues.Sweep)
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
 	return s
 }
@@ -196,13 +200,17 @@ func (s *Server) wire(cfg Config) {
 		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
 		Routes: s.routes, Router: s.router, Takeover: s.takeover, Copies: s.copies, AskReplacement: cfg.AskReplacement,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
-		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{cfg.Office, calls, cfg.Seal}.serve,
+		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{cfg.Office, calls, cfg.Seal, s.dispatch}.serve,
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
 		Absence: s.absence, Draws: s.draws, Removals: s.removals, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
 		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
 		Lapses: s.takeover.Lapses,
+	})
+	s.queues = dispatch.New(dispatch.Config{
+		Env: env, Store: calls, Directory: cfg.Directory, Route: s.router.Route, Place: s.owner.Place,
+		Working: s.outages.Leased,
 	})
 	s.drain = drain.New(env, s.owner, s.mover)
 }
@@ -219,6 +227,8 @@ func (w waryService) Expect(ip netip.Addr) {
 		w.Service.Expect(ip)
 	}
 }
+
+func (s *Server) dispatch(r call.Dispatch) { s.queues.Wake(r.Tenant, r.Queue) }
 
 // tell sends a message to any server, this one included.
 func (s *Server) tell(to ident.Incarnation, message peer.Message) {

@@ -25,9 +25,10 @@ type Office interface {
 
 // services answers calls' requests. A new kind needs a case here, and nothing of the owner.
 type services struct {
-	office Office
-	store  *callstore.Store
-	seal   sounds.Sealer
+	office   Office
+	store    *callstore.Store
+	seal     sounds.Sealer
+	dispatch func(call.Dispatch)
 }
 
 func (s services) serve(request call.Request, answer func(call.Event)) {
@@ -36,6 +37,8 @@ func (s services) serve(request call.Request, answer func(call.Event)) {
 		s.office.FindRinging(r.Wanted, func(id ident.CallID) { answer(call.FoundRinging{Call: id}) })
 	case call.Alert:
 		s.office.Alert(r, func() { answer(call.Alerted{}) })
+	case call.Dispatch:
+		s.dispatch(r)
 	case call.Ask:
 		s.ask(r.Question, func(reply script.Reply, err error) { answer(call.Replied{Serial: r.Serial, Reply: reply, Err: err}) })
 	}
@@ -45,6 +48,8 @@ func (s services) ask(q script.Question, done func(script.Reply, error)) {
 	switch {
 	case q.Notes != nil:
 		s.store.Read(*q.Notes, func(page notes.Page, err error) { done(script.Reply{Page: page}, err) })
+	case q.Count != nil:
+		s.store.Count(*q.Count, func(n int, err error) { done(script.Reply{Count: n}, err) })
 	case q.Set != nil:
 		s.office.Set(*q.Set, func(err error) {
 			if _, refused := errors.AsType[directory.Problems](err); refused {

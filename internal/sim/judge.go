@@ -167,6 +167,9 @@ func (j *judge) watch() {
 	case left == "":
 		j.audit()
 		j.checkRinging()
+		for _, s := range w.street.stages {
+			s.checkQueues()
+		}
 		j.finished = true
 	case w.now > runLimit:
 		w.fail("never cleared: %s", left)

@@ -52,6 +52,8 @@ type Plan struct {
 	Reticent bool
 	// Office adds feature servers and lamps, for OfficeStories.
 	Office bool
+	// Queues gives the tenants queues, for QueueStories.
+	Queues bool
 	// Unfinished keeps the cluster at the lowest level, as in an upgrade that has not been finished.
 	Unfinished bool
 	// MaxCalls is each server's limit, if it is to be met.

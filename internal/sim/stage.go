@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 	"stayline/internal/sip/txn"
 )
@@ -31,7 +30,8 @@ type stage struct {
 
 	yield func(struct{}) bool
 	// rivals have answered one call. Until the losers are cleared, the story cannot tell which has it.
-	rivals []*end
+	rivals  []*end
+	queuers []*queuer
 	// aside is a call that goes on while the story is busy with another.
 	aside [2]*end
 	// dialledAt is when the story last placed a call.
@@ -133,17 +133,10 @@ func (s *stage) struckSince(at time.Duration) bool {
 }
 
 func (s *stage) dial(from *party, number string) *end {
-	s.dialledAt = s.world.now
-	e, user := &end{party: from}, from.User
 	if from == s.carrier {
-		user, number = outside, numberOf(s.tenant, number)
+		return s.dialAs(from, outside, numberOf(s.tenant, number))
 	}
-	var err error
-	if e.Leg, err = from.Dial(user, number, ua.Use{User: e}); err != nil {
-		panic(err)
-	}
-	s.world.street.ends = append(s.world.street.ends, e)
-	return e
+	return s.dialAs(from, from.User, number)
 }
 
 // ring returns the party's next incoming call once it has rung for a moment, or nil if the caller gives up first.

@@ -130,6 +130,7 @@ func (s *street) newParty(st *stage, index int, user string) *party {
 		Incoming: func(leg *ua.Leg) {
 			e := &end{Leg: leg, party: p, calledFrom: p.heardFrom}
 			s.ends, p.offered = append(s.ends, e), append(p.offered, e)
+			st.checkOffer(e)
 			leg.Accept(ua.Use{User: e}, index == 0) // A carrier sends early media.
 		},
 	}
@@ -193,7 +194,7 @@ func (s *street) prepare(yield func(struct{}) bool) {
 	w.note("the calls begin")
 	w.faults.begin(w)
 	for i, st := range s.stages {
-		for _, kind := range []map[string]func(*stage){stories, officeStories, silentStories, answeredStories} {
+		for _, kind := range []map[string]func(*stage){stories, officeStories, silentStories, queueStories, answeredStories} {
 			if story := kind[w.plan.Calls[i]]; story != nil {
 				s.play(st.script(story))
 			}

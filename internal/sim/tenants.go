@@ -35,6 +35,9 @@ func (w *world) directory() directory.Directory {
 	if w.changed != nil {
 		return w.changed
 	}
+	if w.plan.Queues {
+		return queuesProvisioned()
+	}
 	if w.plan.Office {
 		return officeProvisioned()
 	}

@@ -288,7 +288,7 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	if grouped && target.Closed { // Its voicemail would take the call from the members that are open.
 		b.Failure = routing.Unreachable
 	}
-	if grouped && target.IsScripted() && (!member || target.Kind != routing.Menu) { // As would a member's own mailbox or menu.
+	if grouped && target.IsScripted() && (!member || target.Kind != routing.Menu && target.Kind != routing.Queue) { // As would a member's own mailbox or menu.
 		b.Failure = routing.Unreachable
 	}
 	if member && path[0].Target.InOrder {

@@ -112,6 +112,15 @@ type Place struct {
 	// Emergency says that it leads to an emergency service, and Shed what its INVITE leaves out of the caller's location.
 	Emergency bool         `cbor:"42,keyasint,omitempty"`
 	Shed      routing.Shed `cbor:"43,keyasint,omitempty"`
+	// Occupies names the agents that it keeps busy. Wrap is set once it has taken a queue's caller.
+	Occupies []string `cbor:"120,keyasint,omitempty" level:"2"`
+	Wrap     *Wrap    `cbor:"121,keyasint,omitempty" level:"2"`
+}
+
+// Wrap is the time that an agent gets after a call.
+type Wrap struct {
+	Agent string        `cbor:"1,keyasint"`
+	For   time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // Vigil is the wait for the host of an emergency call to ring, and then to answer.

@@ -21,10 +21,14 @@ const (
 	DoNotDisturbOff
 	NightSwitch
 	Intercom
+	AgentIn
+	AgentOut
+	AgentPause
 )
 
 var codes = map[string]CodeKind{
 	"*72": ForwardOn, "*73": ForwardOff, "*78": DoNotDisturbOn, "*79": DoNotDisturbOff, "*28": NightSwitch, "*80": Intercom,
+	"*22": AgentIn, "*23": AgentOut, "*24": AgentPause,
 }
 
 // Code is a feature code, with the number that follows it. It counts only in a phone's own INVITE, so that nobody can

@@ -43,6 +43,7 @@ const (
 	Parking // It parks the caller in a free slot.
 	Slot    // It parks a transferee in the slot Name, and gives any other caller the call that is there.
 	Setting // It carries out a Code.
+	Queue   // It keeps the caller until an agent of the queue Name is free.
 )
 
 // Target is one step of a call's way.
@@ -89,6 +90,12 @@ func (t Target) At(now time.Time) Target {
 		return t
 	}
 	return closed
+}
+
+// TakesOffers reports whether a queue may ring an agent. It follows no phone's forward, which could lead to another agent.
+func TakesOffers(dir directory.Directory, tenant string, agent directory.Destination) bool {
+	target := Follow(dir, tenant, agent)
+	return target.Failure == Failure{} && !target.Emergency && !target.IsScripted() && (target.Kind != Forward || target.Tenant != tenant)
 }
 
 // NeedsPrompts reports whether a scripted target is of no use to a caller who cannot hear them.
@@ -213,6 +220,10 @@ func (r router) scripted(tenant, name string) (Target, bool) {
 	target := Target{Kind: Menu, Tenant: tenant, Name: name, Ring: scriptRing}
 	if menu, ok := r.dir.Menu(tenant, name); ok {
 		target.groupHours, target.night = menu.Hours, r.isNight(tenant, menu.Hours)
+		return target, true
+	}
+	if queue, ok := r.dir.Queue(tenant, name); ok {
+		target.Kind, target.groupHours, target.night = Queue, queue.Hours, r.isNight(tenant, queue.Hours)
 		return target, true
 	}
 	lot, ok := r.dir.Parking(tenant)

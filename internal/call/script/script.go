@@ -7,6 +7,7 @@ package script
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -47,6 +48,8 @@ type World struct {
 	// Shown is how the caller appears to the tenant.
 	Shown routing.Identity
 	Line  Line
+	// Held are the names that the script holds.
+	Held []string
 
 	serial uint32
 }
@@ -64,6 +67,8 @@ type Line struct {
 	// Deaf says that it has none of the codecs in which prompts are played.
 	Deaf    bool
 	Holding bool
+	// Spent says that the call has rung nearly as many ends as one may.
+	Spent bool
 }
 
 // Effects are what a script asks of its call.
@@ -108,6 +113,8 @@ type Script struct {
 	Recording recording    `cbor:"9,keyasint,omitzero"`
 	Unasked   int          `cbor:"10,keyasint,omitempty"`
 	Holds     []string     `cbor:"11,keyasint,omitempty"`
+	// Unheeding says that the caller was answered by an Accept, and may not hear yet.
+	Unheeding bool `cbor:"120,keyasint,omitempty"`
 
 	last    Outcome
 	effects Effects
@@ -127,7 +134,7 @@ func (s *Script) Restart() { s.finish(Outcome{}); s.Verbs, s.Holds, s.last = nil
 // Held returns the holds that the call has taken, or may have, and is to give up when the script ends.
 func (s *Script) Held() []string {
 	if s.Doing() == Commits {
-		return slices.Concat(s.Holds, s.Verbs[0].Txn.Hold)
+		return slices.Concat(s.Holds, s.Verbs[0].Txn.Hold, s.Verbs[0].Txn.Taken())
 	}
 	return s.Holds
 }
@@ -158,7 +165,7 @@ func (s *Script) Advance(w World, p Program) Effects {
 	for {
 		if len(s.Verbs) == 0 {
 			s.Serial++
-			w.serial = s.Serial
+			w.serial, w.Held = s.Serial, slices.Clone(s.Holds)
 			s.Verbs, s.last, s.effects.Save = p.Next(w, s.last), Outcome{}, true
 		}
 		left := len(s.Verbs)
@@ -179,6 +186,11 @@ func (s *Script) move(w World, p Program, v *Verb) {
 	switch v.Kind {
 	case Answers:
 		s.answer(w, v)
+	case Accepts:
+		if w.Line.Admitted || s.Answering {
+			s.Unheeding, s.Answering = !w.Line.Listening, true
+			s.finish(Outcome{})
+		}
 	case Plays:
 		if s.Phase == fresh {
 			if s.play(w, v.Sounds, playing); len(s.Verbs) > 1 && s.Verbs[1].Kind == Records {
@@ -193,10 +205,11 @@ func (s *Script) move(w World, p Program, v *Verb) {
 	case Records:
 		s.record(w, v)
 	case Waits:
-		if s.Keypad.Typed = ""; s.Phase == fresh {
-			s.enter(waiting, w.Now.Add(v.For))
-		} else if txn.Due(s.Until, w.Now) {
-			s.finish(Outcome{})
+		s.wait(w, v)
+	case Offers: // Keys are kept for the next WaitFor.
+		if s.Phase == fresh {
+			s.enter(waiting, time.Time{})
+			s.effects.Act = new(*v)
 		}
 	case Commits, Asks:
 		s.request(w, v)
@@ -236,6 +249,19 @@ func (s *Script) suspend() {
 	}
 }
 
+func (s *Script) wait(w World, v *Verb) {
+	typed := s.Keypad.Typed
+	s.Keypad.Typed = ""
+	switch at := strings.IndexAny(typed, v.Keys); {
+	case at >= 0:
+		s.finish(Outcome{Keys: typed[at : at+1]})
+	case s.Phase == fresh:
+		s.enter(waiting, w.Now.Add(v.For))
+	case txn.Due(s.Until, w.Now):
+		s.finish(Outcome{})
+	}
+}
+
 func (s *Script) answer(w World, v *Verb) {
 	switch {
 	case !w.Line.Admitted && !s.Answering:
@@ -243,7 +269,8 @@ func (s *Script) answer(w World, v *Verb) {
 		s.finish(Outcome{Failure: routing.Incompatible})
 	case w.Line.Deaf && !v.Lenient:
 		s.effects.Act = new(HangUp(routing.Incompatible))
-	case s.Phase == fresh && s.Answering, txn.Due(s.Until, w.Now):
+	case s.Phase == fresh && s.Answering && !s.Unheeding, txn.Due(s.Until, w.Now):
+		s.Unheeding = false
 		s.finish(Outcome{})
 	case s.Phase != closing && w.Line.Listening:
 		s.Answering = true
@@ -286,13 +313,19 @@ func (s *Script) act(v *Verb) {
 	}
 }
 
-// Fail ends a Dial or a PickUp.
+// Cut ends the verbs in progress, for a program that has learnt something else.
+func (s *Script) Cut() { s.finish(Outcome{}); s.Verbs = nil }
+
+// Fail ends a Dial, an Offer or a PickUp.
 func (s *Script) Fail(why routing.Failure) { s.finish(Outcome{Failure: why}) }
 
 // Committed takes the result of Effects.Txn.
 func (s *Script) Committed(number uint32, result notes.Result) {
 	if s.Doing() != Commits || number != s.Serial {
 		return
+	}
+	if done := s.Verbs[0].Txn; result.Done {
+		s.Holds = append(slices.DeleteFunc(s.Holds, func(name string) bool { return slices.Contains(done.Release, name) }), done.Taken()...)
 	}
 	if result.Held != "" {
 		s.Holds = append(s.Holds, result.Held)

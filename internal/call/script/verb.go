@@ -27,21 +27,25 @@ const (
 	Asks
 	PicksUp
 	HangsUp
+	Accepts
+	Offers
 )
 
 // Verb is one thing that the cluster does with a caller.
 type Verb struct {
-	Kind     Kind                  `cbor:"1,keyasint"`
-	Sounds   media.Sounds          `cbor:"2,keyasint,omitempty"`
-	For      time.Duration         `cbor:"3,keyasint,omitempty"`
-	To       directory.Destination `cbor:"4,keyasint,omitempty"`
-	Ahead    string                `cbor:"5,keyasint,omitempty"`
-	File     sounds.ID             `cbor:"6,keyasint,omitzero"`
-	Txn      *notes.Txn            `cbor:"7,keyasint,omitempty"`
-	Question Question              `cbor:"8,keyasint,omitzero"`
-	Cause    routing.Failure       `cbor:"9,keyasint,omitzero"`
-	News     media.Sounds          `cbor:"12,keyasint,omitempty"`
-	Call     ident.CallID          `cbor:"13,keyasint,omitempty"`
+	Kind     Kind                    `cbor:"1,keyasint"`
+	Sounds   media.Sounds            `cbor:"2,keyasint,omitempty"`
+	For      time.Duration           `cbor:"3,keyasint,omitempty"`
+	To       directory.Destination   `cbor:"4,keyasint,omitempty"`
+	Ahead    string                  `cbor:"5,keyasint,omitempty"`
+	File     sounds.ID               `cbor:"6,keyasint,omitzero"`
+	Txn      *notes.Txn              `cbor:"7,keyasint,omitempty"`
+	Question Question                `cbor:"8,keyasint,omitzero"`
+	Cause    routing.Failure         `cbor:"9,keyasint,omitzero"`
+	News     media.Sounds            `cbor:"12,keyasint,omitempty"`
+	Call     ident.CallID            `cbor:"13,keyasint,omitempty"`
+	Agents   []directory.Destination `cbor:"120,keyasint,omitempty"`
+	Keys     string                  `cbor:"121,keyasint,omitempty"`
 	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm. It has an Answer
 	// take a caller who cannot hear prompts.
 	Lenient bool `cbor:"10,keyasint,omitempty"`
@@ -53,6 +57,9 @@ type Verb struct {
 
 // Answer gives the caller its 200, unless it has had one, and waits until it can hear.
 func Answer() Verb { return Verb{Kind: Answers} }
+
+// Accept is a lenient Answer that does not wait, so a Commit after it goes with the save that answers. An Answer must still come before a prompt that follows at once.
+func Accept() Verb { return Verb{Kind: Accepts} }
 
 // Play says something to its end. Keys that are pressed meanwhile are kept for the next Gather.
 func Play(prompt media.Sounds) Verb { return Verb{Kind: Plays, Sounds: prompt} }
@@ -74,6 +81,14 @@ func (v Verb) After(news media.Sounds) Verb {
 func Dial(to directory.Destination, ahead string) Verb {
 	return Verb{Kind: Dials, To: to, Ahead: ahead}
 }
+
+// Offer is Dial for agents that the call holds. They ring together, and the caller hears only the music meanwhile.
+func Offer(agents []directory.Destination, ring time.Duration) Verb {
+	return Verb{Kind: Offers, Agents: agents, For: ring}
+}
+
+// WaitFor is a Wait that any of the keys ends.
+func WaitFor(keys string, d time.Duration) Verb { return Verb{Kind: Waits, For: d, Keys: keys} }
 
 // Wait plays the call's music.
 func Wait(d time.Duration) Verb { return Verb{Kind: Waits, For: d} }
@@ -105,13 +120,16 @@ type Question struct {
 	Notes *notes.Query `cbor:"1,keyasint,omitempty"`
 	// Seal asks for the file of a recording that has ended.
 	Seal *sounds.ID `cbor:"2,keyasint,omitempty"`
+	// Count asks how many notes there are.
+	Count *notes.Span `cbor:"120,keyasint,omitempty"`
 	// Set changes the provisioning.
 	Set *directory.Setting `cbor:"3,keyasint,omitempty"`
 }
 
 // Reply answers a Question.
 type Reply struct {
-	Page notes.Page
+	Page  notes.Page
+	Count int
 	// File has no samples if nothing was recorded.
 	File sounds.File
 	// Refused says that the provisioning does not allow a Set.
@@ -122,7 +140,7 @@ type Reply struct {
 type Outcome struct {
 	Of      Kind
 	Failure routing.Failure
-	Keys    string       // Of a Gather; empty if the caller pressed none.
+	Keys    string       // Of a Gather or a WaitFor; empty if the caller pressed none.
 	Result  notes.Result // Of a Commit.
 	Reply                // Of an Ask.
 }

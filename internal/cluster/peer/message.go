@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/call/queue"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/sip"
@@ -103,6 +104,8 @@ type ToOwner struct {
 	HangUp  bool              `cbor:"8,keyasint,omitempty"`
 	// Refused says that the caller has had 503 from a server that did not know of the call's admission.
 	Refused bool `cbor:"9,keyasint,omitempty"`
+	// Hint names agents that seem to be free for a caller in a queue.
+	Hint *queue.Hint `cbor:"120,keyasint,omitempty" level:"2"`
 }
 
 // SIP is a message from an end. Between servers it travels as Data.

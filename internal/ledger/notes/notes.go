@@ -38,6 +38,16 @@ type Txn struct {
 	Add []Addend `cbor:"6,keyasint,omitempty" level:"2"`
 }
 
+// Taken lists the names that its conditions take.
+func (t *Txn) Taken() (names []string) {
+	for _, condition := range t.If {
+		if condition.Test == Takes {
+			names = append(names, condition.Key)
+		}
+	}
+	return names
+}
+
 // Addend changes a count, which is deleted at 0 and goes no lower.
 type Addend struct {
 	Key string `cbor:"1,keyasint"`
@@ -52,6 +62,8 @@ const (
 	Equals Test = iota // The value is Value. With none, the note does not exist.
 	Begins             // The note exists, and its value begins with Value.
 	Below              // The count is less than N.
+	Fewer              // Fewer than N notes have keys that begin with Key.
+	Takes              // Key is a name that no other call holds and no call uses. A Txn that applies holds all such names.
 )
 
 // Condition is what must be true of one note.

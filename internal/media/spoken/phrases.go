@@ -22,6 +22,20 @@ var (
 	DNDOff            = phrase("dnd_off", "Do not disturb is off.")
 )
 
+// The prompts of queues.
+var (
+	YouAreNext      = phrase("you_are_next", "You are next in line.")
+	YouAreCaller    = phrase("you_are_caller", "You are caller number")
+	CallbackOffer   = phrase("callback_offer", "To keep your place and have us call you back, press one.")
+	CallbackPromise = phrase("callback_promise", "We will call you back when it is your turn.")
+	CallingBack     = phrase("calling_back", "Calling the customer back.")
+	CallbackFailed  = phrase("callback_failed", "The customer could not be reached.")
+	AgentIn         = phrase("agent_in", "You are logged in.")
+	AgentOut        = phrase("agent_out", "You are logged out.")
+	AgentPaused     = phrase("agent_paused", "You are paused.")
+	NoAgent         = phrase("no_agent", "This phone is not in any queue.")
+)
+
 // The prompts of voicemail.
 var (
 	Extension       = phrase("extension", "Extension")

@@ -89,6 +89,7 @@ type service struct {
 	members       *membersAPI
 	upgrade       *upgradeAPI
 	voicemail     *voicemailAPI
+	queues        *queuesAPI
 }
 
 func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
@@ -111,6 +112,7 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning, upgrade: s.upgrade}
 	s.tokens = &tokensAPI{Secret: cfg.Secret, Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
 	s.members = &membersAPI{Members: cfg.Members, peers: others}
+	s.queues = &queuesAPI{Ledger: cfg.Ledger, provisioning: s.provisioning}
 	s.voicemail = &voicemailAPI{Mailboxes: cfg.Mailboxes, provisioning: s.provisioning, upgrade: s.upgrade}
 	return s
 }

@@ -57,6 +57,9 @@ func (s stateCollector) Collect(out chan<- prometheus.Metric) {
 			gauge(trunkUp, flag[trunk.State != "down"], trunk.Name)
 		}
 	}
+	if unreachable == nil {
+		defer s.collectQueues(ctx, out) // Last, since it may use up the time.
+	}
 	if s.Local == nil {
 		return
 	}

@@ -62,6 +62,7 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	}
 	handle(r, route{pattern: "GET /v1/warnings", summary: "List what is provisioned in a way that is unlikely to be meant"}, s.provisioning.provisioningWarnings)
 	provisioningRoutes(r, s.provisioning)
+	queueRoutes(r, s.queues)
 	voicemailRoutes(r, s.voicemail)
 
 	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: tenants}, func(ctx context.Context, _ *none) (api.Grant, error) {

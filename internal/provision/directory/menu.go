@@ -97,6 +97,8 @@ func (s *Snapshot) unasked(ref Ref) map[string]Destination {
 		return thing.destinations()
 	case Group:
 		return thing.Hours.with(map[string]Destination{})
+	case Queue:
+		return thing.Hours.with(map[string]Destination{})
 	case Phone:
 		if thing.Forward != nil {
 			return map[string]Destination{"forward.always": thing.Forward.Always}

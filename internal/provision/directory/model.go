@@ -178,6 +178,7 @@ type Directory interface {
 	Group(tenant, extension string) (Group, bool)
 	Menu(tenant, extension string) (Menu, bool)
 	Queue(tenant, extension string) (Queue, bool)
+	Queues(tenant string) []Queue
 	// HasQueues reports whether the tenant has any. The tenant "" stands for all.
 	HasQueues(tenant string) bool
 	Mailbox(tenant, extension string) (Voicemail, bool)

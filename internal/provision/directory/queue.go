@@ -68,6 +68,9 @@ func (s *Snapshot) Queue(tenant, extension string) (Queue, bool) {
 	return decode[Queue](s.get(KindQueue, tenant, extension))
 }
 
+// Queues implements Directory.
+func (s *Snapshot) Queues(tenant string) []Queue { return collect[Queue](s, KindQueue, tenant) }
+
 // HasQueues implements Directory.
 func (s *Snapshot) HasQueues(tenant string) bool {
 	for range s.table.Scan(prefix(KindQueue, tenant), "") {
@@ -123,7 +126,7 @@ func (q Queue) check(e *edit, at place) {
 
 // checkAgents makes each agent one person under one name. Under two, it could be offered two callers.
 func (e *edit) checkAgents(next *Snapshot, tenant string) {
-	for _, q := range collect[Queue](next, KindQueue, tenant) {
+	for _, q := range next.Queues(tenant) {
 		for i, agent := range q.Agents {
 			if problem := next.unfitAgent(tenant, string(agent)); problem != "" {
 				e.failAt(Ref{KindQueue, tenant, q.Extension}, fmt.Sprint("agents.", i), "agent %s %s", agent, problem)

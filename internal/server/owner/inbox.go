@@ -34,6 +34,8 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 	case message.FlowFailed != nil:
 		o.tellMoves(c) // Or the end would seem to have been lost before the fault.
 		o.feed(c, call.FlowFailed{Flow: *message.FlowFailed, Untaken: message.Untaken})
+	case message.Hint != nil:
+		o.feed(c, call.Hinted{Hint: *message.Hint})
 	case message.HangUp:
 		o.feed(c, call.HangUp{})
 	case message.Refused:

@@ -120,6 +120,7 @@ func (o *Owner) refused(c *hosted, err error) {
 	switch {
 	case c.admitted():
 		o.Log.Warn("the store refused a call's write", "call", c.id, "epoch", c.epoch, "error", err)
+	case c.invite == nil: // The cluster has placed it.
 	case errors.Is(err, store.ErrBusy):
 		o.Refuse(c.id, c.invite)
 	case !errors.Is(err, callstore.ErrTaken): // If the write was applied all the same, an heir goes on with the call.

@@ -123,6 +123,7 @@ func (o *Owner) carryOut(st step) {
 	}
 	if o.show(c, st.dialogs); effects.Done {
 		o.drop(c)
+		o.ask(c, call.Effects{Requests: effects.Requests})
 		return
 	}
 	o.ask(c, effects)

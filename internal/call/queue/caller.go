@@ -1,0 +1,188 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/call/script"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/media"
+	"stayline/internal/media/spoken"
+	"stayline/internal/provision/directory"
+	"stayline/internal/records"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// firstAnnouncement leaves the time for an agent who is free to be found.
+	firstAnnouncement = 2 * time.Second
+	// callbackEvery is how often a queue that tells no positions offers a call-back.
+	callbackEvery = 60 // Seconds.
+	callbackKey   = "1"
+	// lookEvery is how soon a caller notices that its queue has been changed or deleted.
+	lookEvery = time.Minute
+	// settleTime lets the audio of a caller who is turned away start first.
+	settleTime = 500 * time.Millisecond
+)
+
+// Caller keeps one in a queue until an agent answers. It reads the directory at each step.
+type Caller struct {
+	Queue string `cbor:"1,keyasint"`
+	// Dialled is the public number that led here, and Label what agents are shown for it.
+	Dialled string `cbor:"2,keyasint,omitempty"`
+	Label   string `cbor:"3,keyasint,omitempty"`
+
+	Joined     time.Time `cbor:"4,keyasint,omitzero"`
+	Ticket     Ticket    `cbor:"5,keyasint,omitempty"`
+	AnnounceAt time.Time `cbor:"6,keyasint,omitzero"`
+	// Offer is set from a hint until its agents have been given up. Claimed says that the ledger has been asked for them.
+	Offer   *Hint `cbor:"7,keyasint,omitempty"`
+	Claimed bool  `cbor:"8,keyasint,omitempty"`
+	// Outcome is set once the caller has left the line without an agent, which was at Left.
+	Outcome records.Outcome `cbor:"9,keyasint,omitempty"`
+	Left    time.Time       `cbor:"10,keyasint,omitzero"`
+}
+
+// Waits reports whether there is a caller, and it is in the line or about to be.
+func (c *Caller) Waits() bool { return c != nil && c.Outcome == "" }
+
+// Take reports whether the caller acts on a hint. Its script must then be cut short.
+func (c *Caller) Take(hint Hint) bool {
+	if !c.Waits() || c.Offer != nil || hint.Ticket != c.Ticket {
+		return false
+	}
+	c.Offer, c.Claimed = &hint, false
+	return true
+}
+
+// Next implements script.Program.
+func (c *Caller) Next(w script.World, last script.Outcome) []script.Verb {
+	q, exists := w.Directory.Queue(w.Tenant, c.Queue)
+	switch {
+	case last.Of == script.Starts:
+		return []script.Verb{script.Accept()}
+	case last.Of == script.Accepts:
+		return []script.Verb{c.join(w, q)}
+	case c.Outcome != "":
+		return dismiss(last.Failure)
+	case c.Ticket == "" && !last.Result.Done:
+		turnedAway := notes.Txn{Add: count(notes.TenantOf(w.Directory, w.Tenant), c.Queue, Joined, records.Overflowed)}
+		return append([]script.Verb{script.Commit(turnedAway), script.Wait(settleTime)}, c.overflow(w, q, routing.Busy)...)
+	}
+	c.Ticket = cmp.Or(c.Ticket, Ticket(last.Result.Held))
+	if !exists || w.Line.Spent || txn.Due(c.limit(q), w.Now) {
+		tenant, _ := c.Ticket.Queue()
+		leaves := notes.Txn{Release: w.Held, Add: count(tenant, c.Queue, records.Overflowed)}
+		return append([]script.Verb{script.Commit(leaves)}, c.overflow(w, q, routing.NoAnswer)...)
+	}
+	if c.Offer != nil {
+		return c.offer(w, q, last)
+	}
+	return c.wait(w, q, last)
+}
+
+// Complete implements script.Program.
+func (*Caller) Complete(script.World, string) bool { return true }
+
+func (c *Caller) join(w script.World, q directory.Queue) script.Verb {
+	tenant, rank := notes.TenantOf(w.Directory, w.Tenant), Ordinary
+	if slices.Contains(q.PriorityNumbers, c.Dialled) || slices.Contains(q.PriorityNumbers, w.Shown.Visible()) {
+		rank = Preferred
+	}
+	c.Joined, c.AnnounceAt = w.Now, w.Now.Add(firstAnnouncement)
+	txn := notes.Txn{Hold: []string{nextTicket(tenant, c.Queue, rank, w.Now)}, Add: count(tenant, c.Queue, Joined)}
+	if q.MaxWaiting > 0 {
+		txn.If = []notes.Condition{{Key: notes.HoldKey(tenant.Line(c.Queue)), Test: notes.Fewer, N: int64(q.MaxWaiting)}}
+	}
+	return script.Commit(txn)
+}
+
+// limit is when the caller has waited long enough; zero for never.
+func (c *Caller) limit(q directory.Queue) time.Time {
+	if q.MaxWaitSeconds == 0 {
+		return time.Time{}
+	}
+	return c.Ticket.Joined().Add(time.Duration(q.MaxWaitSeconds) * time.Second)
+}
+
+func (c *Caller) offer(w script.World, q directory.Queue, last script.Outcome) []script.Verb {
+	switch hint := c.Offer; {
+	case !c.Claimed:
+		c.Claimed = true
+		return []script.Verb{hint.claim()}
+	case last.Result.Done:
+		return []script.Verb{hint.offer(txn.Earliest(w.Now.Add(q.Ring()), c.limit(q)).Sub(w.Now))}
+	case last.Of == script.Offers:
+		c.Offer = nil
+		return []script.Verb{hint.miss(w.Now)}
+	}
+	c.Offer = nil
+	return c.wait(w, q, last)
+}
+
+func (c *Caller) wait(w script.World, q directory.Queue, last script.Outcome) []script.Verb {
+	var keys string
+	var proposal media.Sounds
+	request, callable := c.request(w)
+	if q.Callback && callable {
+		keys, proposal = callbackKey, spoken.CallbackOffer
+	}
+	switch {
+	case last.Keys != "" && keys != "":
+		c.Outcome, c.Left = records.AskedForCallback, w.Now
+		return []script.Verb{script.Commit(request.replace(c.Ticket)), script.Play(spoken.CallbackPromise + spoken.Goodbye), script.HangUp(routing.Completed)}
+	case last.Of == script.Asks && !last.Failed():
+		return []script.Verb{script.Play(position(last.Count) + proposal)}
+	case txn.Due(c.AnnounceAt, w.Now):
+		c.AnnounceAt = time.Time{}
+		if tenant, _ := c.Ticket.Queue(); q.AnnounceSeconds > 0 {
+			return []script.Verb{script.Ask(script.Question{Count: &notes.Span{From: notes.HoldKey(tenant.Line(c.Queue)), To: notes.HoldKey(string(c.Ticket))}})}
+		}
+		if proposal != "" {
+			return []script.Verb{script.Play(proposal)}
+		}
+	}
+	if c.AnnounceAt.IsZero() { // The time runs from the end of the last.
+		c.AnnounceAt = w.Now.Add(time.Duration(cmp.Or(q.AnnounceSeconds, callbackEvery)) * time.Second)
+	}
+	return []script.Verb{script.WaitFor(keys, txn.Earliest(c.AnnounceAt, c.limit(q), w.Now.Add(lookEvery)).Sub(w.Now))}
+}
+
+func position(ahead int) media.Sounds {
+	if ahead == 0 {
+		return spoken.YouAreNext
+	}
+	return spoken.YouAreCaller + spoken.Number(ahead+1) + spoken.Pause
+}
+
+func (c *Caller) overflow(w script.World, q directory.Queue, cause routing.Failure) []script.Verb {
+	if c.Outcome, c.Left, c.Offer = records.Overflowed, w.Now, nil; q.Overflow == "" {
+		return dismiss(cause)
+	}
+	return []script.Verb{script.Dial(q.Overflow, "")}
+}
+
+func dismiss(cause routing.Failure) []script.Verb {
+	return []script.Verb{script.Play(spoken.Unavailable + spoken.Goodbye), script.HangUp(cause)}
+}
+
+// Answered returns what must be written with the save that connects the caller to an agent.
+func (c *Caller) Answered(now time.Time) notes.Txn {
+	tenant, _ := c.Ticket.Queue()
+	c.Outcome, c.Left = records.Answered, now
+	waited := notes.Addend{Key: CountKey(tenant, c.Queue, Waited), N: max(0, now.Sub(c.Joined).Milliseconds())}
+	return notes.Txn{Add: append(count(tenant, c.Queue, records.Answered), waited)}
+}
+
+// Visit returns the caller's line in the record, if it has joined. It is for when its script ends.
+func (c *Caller) Visit(tenant string, now time.Time) (records.Visit, bool) {
+	if c == nil || c.Joined.IsZero() {
+		return records.Visit{}, false
+	}
+	return records.Visit{
+		Tenant: tenant, Queue: c.Queue, JoinedAt: c.Joined.UTC(),
+		WaitMS: cmp.Or(c.Left, now).Sub(c.Joined).Milliseconds(), Outcome: cmp.Or(c.Outcome, records.Abandoned),
+	}, true
+}

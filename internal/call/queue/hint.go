@@ -1,0 +1,56 @@
+package queue
+
+import (
+	"time"
+
+	"stayline/internal/call/script"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/provision/directory"
+)
+
+// missRest is how long an agent is left alone after an offer that it refused or let ring.
+const missRest = 5 * time.Second
+
+// Hint says that some agents seem to be free for a ticket.
+type Hint struct {
+	Ticket Ticket  `cbor:"1,keyasint"`
+	Agents []Agent `cbor:"2,keyasint"`
+}
+
+// Agent is one as a dispatcher found it.
+type Agent struct {
+	Name string     `cbor:"1,keyasint"`
+	Rest notes.Rest `cbor:"2,keyasint,omitzero"`
+}
+
+// claim holds all the agents, unless anything has happened to one of them since the hint was made.
+func (h *Hint) claim() script.Verb {
+	tenant, _ := h.Ticket.Queue()
+	conditions := []notes.Condition{notes.Present(notes.HoldKey(string(h.Ticket))), {Key: notes.Offering(string(h.Ticket)), Test: notes.Takes}}
+	for _, agent := range h.Agents {
+		name := tenant.Agent(agent.Name)
+		conditions = append(conditions, notes.Condition{Key: name, Test: notes.Takes},
+			notes.Absent(notes.AwayKey(name)), notes.Condition{Key: notes.RestKey(name), Value: agent.Rest.Value()})
+	}
+	return script.Commit(notes.Txn{If: conditions})
+}
+
+func (h *Hint) offer(ring time.Duration) script.Verb {
+	agents := make([]directory.Destination, len(h.Agents))
+	for i, agent := range h.Agents {
+		agents[i] = directory.Destination(agent.Name)
+	}
+	return script.Offer(agents, ring)
+}
+
+// miss gives the agents up, and lets the ticket be offered again.
+func (h *Hint) miss(now time.Time) script.Verb {
+	tenant, _ := h.Ticket.Queue()
+	txn, rest := notes.Txn{Release: []string{notes.Offering(string(h.Ticket))}}, notes.RestFor(now, missRest)
+	rest.Missed = h.Ticket.Turn()
+	for _, agent := range h.Agents {
+		name := tenant.Agent(agent.Name)
+		txn.Release, txn.Put = append(txn.Release, name), append(txn.Put, notes.Note{Key: notes.RestKey(name), Value: rest.Value()})
+	}
+	return script.Commit(txn)
+}

@@ -1,0 +1,133 @@
+package call
+
+import (
+	"cmp"
+	"time"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/queue"
+	"stayline/internal/call/routing"
+	"stayline/internal/call/script"
+	"stayline/internal/ledger/notes"
+)
+
+// What a call does for the programs of package queue.
+
+const (
+	// listedLegs is the length of a record beyond which the phones that miss an offer are left out of it, and count
+	// against no limit. A caller who waits for an hour may ring thousands.
+	listedLegs = 50
+	// maxUnlisted keeps the legs' numbers within their type.
+	maxUnlisted = 60_000
+	// spareLegs are kept for the overflow and for transfers.
+	spareLegs = 50
+)
+
+type (
+	// Hinted is a dispatcher's hint for a caller who waits.
+	Hinted struct{ queue.Hint }
+	// Dispatch says that a tenant may have a caller and an agent for each other. Queue is set if a caller is the news. No
+	// event answers it.
+	Dispatch struct {
+		Tenant notes.Tenant
+		Queue  string
+	}
+)
+
+func (Hinted) isEvent()     {}
+func (Dispatch) isRequest() {}
+
+// offering reports whether the hunt is for agents. The caller hears nothing of them until one answers.
+func (c *call) offering() bool { return c.Script != nil && c.Script.Doing() == script.Offers }
+
+// legsSoFar is what counts against maxLegs.
+func (c *call) legsSoFar() int { return int(c.LastLeg - c.Unlisted) }
+
+// leavesUnlisted reports whether a leg that is leaving gets no line in the record.
+func (s *step) leavesUnlisted(l *leg.Leg) bool {
+	if !s.offering() || !l.Calling() || !l.IsPhone() || len(s.Record.Legs) < listedLegs || s.Unlisted == maxUnlisted {
+		return false
+	}
+	s.Unlisted++
+	return true
+}
+
+// followQueue takes a hint, and asks for one after each change of the caller's place.
+func (p *scripted) followQueue(s *step, event Event) {
+	caller := p.Program.Caller
+	if !caller.Waits() {
+		return
+	}
+	switch e := event.(type) {
+	case Hinted:
+		if p.Doing() != script.Commits && caller.Take(e.Hint) {
+			p.Cut()
+		}
+	case Committed, Adopted, Resumed:
+		s.dispatch(notes.TenantOf(s.Directory, p.Target.Tenant), caller.Queue)
+	}
+}
+
+func (s *step) dispatch(tenant notes.Tenant, queue string) {
+	s.out.Requests = append(s.out.Requests, Dispatch{tenant, queue})
+}
+
+// offer rings agents as a group does, so that no mailbox of theirs takes the call.
+func (p *scripted) offer(s *step, v *script.Verb) {
+	from := p.Target
+	agents := routing.Target{Kind: routing.Group, Tenant: from.Tenant, Name: from.Name, Number: from.Number, Label: from.Label, Members: v.Agents, Ring: v.For}
+	s.startHunt(s.leg(p.For), agents, p.Hops, p.Diversions)
+}
+
+// withdrawOffer is for a caller who is about to be replaced by a transferee.
+func (s *step) withdrawOffer() {
+	if s.offering() {
+		s.endHunt(true)
+	}
+}
+
+// agentOf returns the agent for whom a leg of an offer is rung.
+func (d *dialler) agentOf(l *leg.Leg) string {
+	path := d.Path(l.Place.Branch)
+	member := path[len(path)-2].Target
+	return cmp.Or(member.Number, member.Name)
+}
+
+// agentAnswered counts the answer to an offer, and returns the agent. It comes before the hunt and the script end.
+func (s *step) agentAnswered(winner *leg.Leg) (agent string) {
+	p := s.Script
+	if agent = winner.Party.Extension; winner.Ours { // Otherwise it has picked the offer up.
+		agent = s.Hunt.agentOf(winner)
+	}
+	q, _ := s.Directory.Queue(p.Target.Tenant, p.Target.Name)
+	winner.Place.Wrap = &leg.Wrap{Agent: notes.TenantOf(s.Directory, p.Target.Tenant).Agent(agent), For: time.Duration(q.WrapSeconds) * time.Second}
+	if caller := p.Program.Caller; caller != nil {
+		s.owe(caller.Answered(s.Now))
+	}
+	return agent
+}
+
+// noteAgent adds to the visit that has just ended.
+func (s *step) noteAgent(agent string, l *leg.Leg) {
+	visit := &s.Record.Queues[len(s.Record.Queues)-1]
+	visit.Agent, visit.SIPCallID = agent, l.CallID
+}
+
+// leaveQueue is for a script that ends. An agent may have been kept for its caller.
+func (p *scripted) leaveQueue(s *step) {
+	if visit, joined := p.Program.Caller.Visit(p.Target.Tenant, s.Now); joined {
+		s.Record.Queues = append(s.Record.Queues, visit)
+		s.dispatch(notes.TenantOf(s.Directory, p.Target.Tenant), "")
+	}
+}
+
+// closeOffer ends an offer that the given leg has taken.
+func (d *dialler) closeOffer(s *step, winner *leg.Leg) {
+	agent := s.agentAnswered(winner)
+	if s.Script.Program.Callback != nil {
+		s.callbackTaken(winner)
+	} else {
+		d.connect(s, winner)
+	}
+	s.noteAgent(agent, winner)
+}

@@ -1,0 +1,222 @@
+// Package dispatch tells callers who wait which agents are free for them.
+//
+// Every server has a Dispatcher, and none keeps anything that matters. It surveys a tenant's lines and agents in the ledger
+// whenever one of its own calls has changed them, and sends hints. The oldest server also sweeps all tenants, for what no
+// call reports: the end of a wrap-up, a login by the API, a phone that registers, or a hint that was lost.
+package dispatch
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
+	"stayline/internal/base/loop"
+	"stayline/internal/call"
+	"stayline/internal/call/queue"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/provision/directory"
+	"stayline/internal/server/part"
+)
+
+const (
+	// SweepEvery is how often Sweep is to be called.
+	SweepEvery = 200 * time.Millisecond
+	// spareSweep is how often the other servers sweep, in case the oldest cannot reach a caller's.
+	spareSweep = 2 * time.Second
+	// surveyGap lets one survey serve all the changes of a tenant's surge.
+	surveyGap = 5 * time.Millisecond
+	// depth is how many callers of one line a survey can serve.
+	depth = 32
+	// hintAgain is when a hint is taken for lost, and placeAgain a call-back that has not claimed its ticket.
+	hintAgain, placeAgain = 150 * time.Millisecond, 2 * time.Second
+	// requestLife is how long a caller may wait to be called back.
+	requestLife = 24 * time.Hour
+)
+
+// Store is the ledger. Each method runs done on the loop, with nil if it failed.
+type Store interface {
+	ListWaiting(done func(*ledger.Waiting))
+	Survey(survey *ledger.Survey, done func(*ledger.Surveyed))
+	Transact(txn notes.Txn)
+}
+
+// Config is what a Dispatcher needs.
+type Config struct {
+	*part.Env
+	Store     Store
+	Directory func() directory.Directory
+	// Working is false while the server could begin no call.
+	Working func() bool
+	Route   func(peer.ToOwner)
+	Place   func(id ident.CallID, first call.Event)
+}
+
+// Dispatcher is one server's.
+type Dispatcher struct {
+	Config
+	tenants  map[notes.Tenant]*tenant
+	sweptAt  time.Time
+	sweeping bool
+	// waited says that the last sweep found a ticket, which may have outlived the last queue.
+	waited bool
+}
+
+// tenant has at most one survey under way.
+type tenant struct {
+	id     notes.Tenant
+	roster *roster
+	// lines are the queues that are thought to have callers. Only their agents are surveyed.
+	lines       []string
+	asking, due bool
+	gap, rested loop.Timer
+	sent        map[queue.Ticket]sentHint
+}
+
+type sentHint struct {
+	agents []queue.Agent
+	at     time.Time
+}
+
+// New returns a Dispatcher that has surveyed nothing.
+func New(cfg Config) *Dispatcher {
+	return &Dispatcher{Config: cfg, tenants: map[notes.Tenant]*tenant{}}
+}
+
+// oldest reports whether this server sweeps, and places the call-backs. Two that both think so do no harm.
+func (d *Dispatcher) oldest() bool {
+	for inc, server := range d.View.Servers {
+		if inc < d.Self && d.View.Live(inc) && !server.Draining {
+			return false
+		}
+	}
+	return true
+}
+
+// Sweep surveys every tenant that has a caller.
+func (d *Dispatcher) Sweep() {
+	dir := d.Directory()
+	if d.sweeping || d.View.Level < level.Two || !d.waited && !dir.HasQueues("") || !d.oldest() && d.Now().Sub(d.sweptAt) < spareSweep {
+		return
+	}
+	maps.DeleteFunc(d.tenants, func(_ notes.Tenant, t *tenant) bool { return t.roster.dir != dir && len(t.lines) == 0 && !t.asking })
+	d.sweeping, d.sweptAt = true, d.Now()
+	d.Store.ListWaiting(func(found *ledger.Waiting) {
+		if d.sweeping = false; found == nil {
+			return
+		}
+		d.waited = len(found.Tenants) > 0
+		for _, id := range found.Tenants {
+			d.Wake(id, "")
+		}
+	})
+}
+
+// Wake has a tenant surveyed. line, unless it is empty, is a queue that has a caller.
+func (d *Dispatcher) Wake(id notes.Tenant, line string) {
+	t := d.tenants[id]
+	if t == nil {
+		t = &tenant{id: id, roster: newRoster(d.Directory(), id.Name)}
+		d.tenants[id] = t
+	}
+	if t.due = true; line != "" && !slices.Contains(t.lines, line) {
+		t.lines = append(t.lines, line)
+	}
+	d.survey(t)
+}
+
+func (d *Dispatcher) survey(t *tenant) {
+	if !t.due || t.asking || t.gap.Running() {
+		return
+	}
+	if dir := d.Directory(); t.roster.dir != dir {
+		t.roster = newRoster(dir, t.id.Name)
+	}
+	survey, asked := &ledger.Survey{Tenant: t.id, Now: d.Now().UnixMilli(), Depth: depth}, t.lines
+	t.roster.list(asked, survey)
+	t.due, t.asking, t.lines = false, true, nil
+	t.gap.Start(d.Loop, surveyGap, func() { d.survey(t) })
+	surveys.Inc()
+	d.Store.Survey(survey, func(found *ledger.Surveyed) {
+		if found != nil && t.covers(asked, found.Lines) && d.Working() {
+			d.serve(t, found)
+		}
+		t.asking = false
+		d.survey(t)
+	})
+}
+
+// covers notes the lines that have callers, and reports whether a survey had the agents of them all. If not, another is due.
+func (t *tenant) covers(asked []string, lines []ledger.Line) bool {
+	slices.Sort(asked)
+	all := true
+	for _, line := range lines {
+		_, had := slices.BinarySearch(asked, line.Queue)
+		all, t.lines = all && had, append(t.lines, line.Queue)
+	}
+	slices.Sort(t.lines)
+	t.due, t.lines = t.due || !all, slices.Compact(t.lines)
+	return all
+}
+
+func (d *Dispatcher) serve(t *tenant, found *ledger.Surveyed) {
+	if d.oldest() {
+		d.dropRequests(t, found)
+		if found.Rested != 0 {
+			t.rested.Start(d.Loop, time.UnixMilli(found.Rested).Sub(d.Now()), func() { d.Wake(t.id, "") })
+		}
+	}
+	before := t.sent
+	t.sent = map[queue.Ticket]sentHint{}
+	for _, m := range t.roster.match(found) {
+		if t.sent[m.Ticket] = before[m.Ticket]; d.send(m, before[m.Ticket]) {
+			t.sent[m.Ticket] = sentHint{m.Agents, d.Now()}
+			hints.Inc()
+		}
+	}
+}
+
+// send reports false if the hint is not this server's to send, or has been sent just now.
+func (d *Dispatcher) send(m match, last sentHint) bool {
+	age := d.Now().Sub(last.at)
+	if request, is := queue.ReadRequest(m.note); is {
+		if !d.oldest() || d.Draining() || age < d.Allow(placeAgain, 2*part.WriteTrips) {
+			return false
+		}
+		id := ident.CallID(fmt.Sprintf("%016x%08x", d.Rand.Uint64(), d.Rand.Uint32()))
+		d.Place(id, call.CallingBack{Callback: queue.Callback{Hint: m.Hint, Request: request}})
+		return true
+	}
+	if slices.Equal(last.agents, m.Agents) && age < hintAgain {
+		return false
+	}
+	_, id := m.note.Holder()
+	d.Route(peer.ToOwner{Call: id, Hint: &m.Hint})
+	return true
+}
+
+// dropRequests takes the call-backs that are too old, or have lost their queue, out of the ledger and the survey.
+func (d *Dispatcher) dropRequests(t *tenant, found *ledger.Surveyed) {
+	// This server's directory may be behind the one by which a caller has joined.
+	const grace = time.Minute
+	for i := range found.Lines {
+		line, life := &found.Lines[i], requestLife
+		if t.id.Deleted(t.roster.dir) {
+			life = 0
+		} else if t.roster.team(line.Queue) == nil {
+			life = grace
+		}
+		line.Next = slices.DeleteFunc(line.Next, func(note notes.Note) bool {
+			_, is := queue.ReadRequest(note)
+			stale := is && d.Now().Sub(ticketOf(note).Joined()) >= life
+			if stale {
+				d.Store.Transact(queue.Drop(ticketOf(note)))
+			}
+			return stale || life == 0
+		})
+	}
+}

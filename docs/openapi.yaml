@@ -1,5 +1,56 @@
 components:
   schemas:
+    Agent:
+      additionalProperties: false
+      properties:
+        agent:
+          type: string
+        idle_since:
+          description: The end of its last queue call or offer, or its last change of status.
+          format: date-time
+          type: string
+        queues:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        state:
+          enum:
+            - idle
+            - ringing
+            - busy
+            - wrap_up
+            - missed
+            - unavailable
+          type: string
+        status:
+          enum:
+            - in
+            - out
+            - paused
+          type: string
+        tenant:
+          type: string
+      required:
+        - tenant
+        - agent
+        - queues
+        - status
+        - state
+      type: object
+    AgentChange:
+      additionalProperties: false
+      properties:
+        status:
+          enum:
+            - in
+            - out
+            - paused
+          type: string
+      required:
+        - status
+      type: object
     Call:
       additionalProperties: false
       properties:
@@ -794,6 +845,21 @@ components:
         - epoch
         - since
       type: object
+    PageAgent:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Agent"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageCall:
       additionalProperties: false
       properties:
@@ -975,6 +1041,21 @@ components:
       required:
         - items
       type: object
+    PageReport:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Report"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageRoute:
       additionalProperties: false
       properties:
@@ -1131,6 +1212,21 @@ components:
         items:
           items:
             $ref: "#/components/schemas/VoiceMessage"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageWaiter:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Waiter"
           type:
             - array
             - "null"
@@ -1350,6 +1446,12 @@ components:
           type:
             - array
             - "null"
+        queues:
+          items:
+            $ref: "#/components/schemas/Visit"
+          type:
+            - array
+            - "null"
         reached:
           items:
             $ref: "#/components/schemas/Reached"
@@ -1477,6 +1579,68 @@ components:
         - interval_s
         - user_agent
         - stored_at
+      type: object
+    Report:
+      additionalProperties: false
+      properties:
+        abandoned:
+          format: int64
+          type: integer
+        agents:
+          format: int64
+          type: integer
+        agents_free:
+          format: int64
+          type: integer
+        agents_in:
+          description: Those that are logged in, not paused, and can be rung.
+          format: int64
+          type: integer
+        answered:
+          format: int64
+          type: integer
+        answered_wait_ms:
+          description: The waits of all who were answered, added up.
+          format: int64
+          type: integer
+        called_back:
+          format: int64
+          type: integer
+        extension:
+          type: string
+        joined:
+          format: int64
+          type: integer
+        longest_wait_ms:
+          description: Of those who wait now.
+          format: int64
+          type: integer
+        name:
+          type: string
+        overflowed:
+          format: int64
+          type: integer
+        tenant:
+          type: string
+        waiting:
+          description: With those for whom an agent rings, and those who wait to be called back.
+          format: int64
+          type: integer
+      required:
+        - tenant
+        - extension
+        - name
+        - agents
+        - agents_in
+        - agents_free
+        - joined
+        - answered
+        - abandoned
+        - called_back
+        - overflowed
+        - waiting
+        - answered_wait_ms
+        - longest_wait_ms
       type: object
     Reported:
       additionalProperties: false
@@ -2178,6 +2342,36 @@ components:
       required:
         - level
       type: object
+    Visit:
+      additionalProperties: false
+      properties:
+        agent:
+          type: string
+        joined_at:
+          format: date-time
+          type: string
+        outcome:
+          type: string
+        queue:
+          type: string
+        sip_call_id:
+          type: string
+        talk_ms:
+          format: int64
+          type: integer
+        tenant:
+          type: string
+        wait_ms:
+          format: int64
+          type: integer
+      required:
+        - tenant
+        - queue
+        - joined_at
+        - wait_ms
+        - outcome
+        - talk_ms
+      type: object
     VoiceMessage:
       additionalProperties: false
       properties:
@@ -2231,6 +2425,24 @@ components:
           type: integer
         pin:
           type: string
+      type: object
+    Waiter:
+      additionalProperties: false
+      properties:
+        call:
+          type: string
+        callback:
+          description: The number of a caller who has hung up to be called back.
+          type: string
+        joined_at:
+          format: date-time
+          type: string
+        position:
+          format: int64
+          type: integer
+      required:
+        - position
+        - joined_at
       type: object
   securitySchemes:
     token:
@@ -2301,6 +2513,48 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       summary: Check that the node reaches the store, votes if it is a member, and takes calls if it is a server
+  /v1/agents:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-agents
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageAgent"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List agents and what they are doing
   /v1/calls:
     get:
       description: A tenant's token sees only that tenant.
@@ -3519,6 +3773,48 @@ paths:
       security:
         - token: []
       summary: List phones
+  /v1/queue-reports:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-queue-reports
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageReport"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List queues with their counts of callers and agents
   /v1/queues:
     get:
       description: A tenant's token sees only that tenant.
@@ -4563,6 +4859,73 @@ paths:
       security:
         - token: []
       summary: Add or replace one tenant
+  /v1/tenants/{tenant}/agents/{name}:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-agents-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Agent"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one agent
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-agents-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/AgentChange"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Agent"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Log an agent in or out, pause it, or end its wrap-up
   /v1/tenants/{tenant}/groups/{name}:
     delete:
       description: A tenant's token sees only that tenant.
@@ -5417,6 +5780,84 @@ paths:
       security:
         - token: []
       summary: Add or replace one queue
+  /v1/tenants/{tenant}/queues/{name}/callers:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-queues-by-name-callers
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageWaiter"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List the callers who wait in a queue, in order
+  /v1/tenants/{tenant}/queues/{name}/report:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-queues-by-name-report
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Report"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one queue's counts of callers and agents
   /v1/token:
     get:
       description: A tenant's token sees only that tenant.

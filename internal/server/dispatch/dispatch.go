@@ -99,10 +99,10 @@ func (d *Dispatcher) oldest() bool {
 
 // Sweep surveys every tenant that has a caller.
 func (d *Dispatcher) Sweep() {
-	dir := d.Directory()
-	if d.sweeping || d.View.Level < level.Two || !d.waited && !dir.HasQueues("") || !d.oldest() && d.Now().Sub(d.sweptAt) < spareSweep {
+	if d.sweeping || d.View.Level < level.Two || !d.waited && !d.Directory().HasQueues("") || !d.oldest() && d.Now().Sub(d.sweptAt) < spareSweep {
 		return
 	}
+	dir := d.Directory()
 	maps.DeleteFunc(d.tenants, func(_ notes.Tenant, t *tenant) bool { return t.roster.dir != dir && len(t.lines) == 0 && !t.asking })
 	d.sweeping, d.sweptAt = true, d.Now()
 	d.Store.ListWaiting(func(found *ledger.Waiting) {

@@ -1191,6 +1191,21 @@ components:
       required:
         - items
       type: object
+    PageTenantRoom:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/TenantRoom"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageTrunk:
       additionalProperties: false
       properties:
@@ -1290,6 +1305,8 @@ components:
           type: integer
         srtp:
           type: boolean
+        supervisor:
+          $ref: "#/components/schemas/Supervisor"
         voicemail:
           $ref: "#/components/schemas/Voicemail"
         withhold:
@@ -1660,6 +1677,23 @@ components:
         - reports
         - lost_packets
       type: object
+    Room:
+      additionalProperties: false
+      properties:
+        extension:
+          type: string
+        join_muted:
+          type: boolean
+        max_parties:
+          format: int64
+          type: integer
+        moderator_pin:
+          type: string
+        pin:
+          type: string
+      required:
+        - extension
+      type: object
     Route:
       additionalProperties: false
       properties:
@@ -1839,6 +1873,20 @@ components:
         - revision
         - sequence
       type: object
+    Supervisor:
+      additionalProperties: false
+      properties:
+        agents:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        listen_only:
+          type: boolean
+      required:
+        - agents
+      type: object
     Takeover:
       additionalProperties: false
       properties:
@@ -1989,6 +2037,12 @@ components:
             - "null"
         require_encryption:
           type: boolean
+        rooms:
+          items:
+            $ref: "#/components/schemas/Room"
+          type:
+            - array
+            - "null"
         storage_mb:
           format: int64
           type: integer
@@ -2115,6 +2169,8 @@ components:
           type: integer
         srtp:
           type: boolean
+        supervisor:
+          $ref: "#/components/schemas/Supervisor"
         tenant:
           type: string
         voicemail:
@@ -2179,6 +2235,26 @@ components:
         - tenant
         - extension
         - agents
+      type: object
+    TenantRoom:
+      additionalProperties: false
+      properties:
+        extension:
+          type: string
+        join_muted:
+          type: boolean
+        max_parties:
+          format: int64
+          type: integer
+        moderator_pin:
+          type: string
+        pin:
+          type: string
+        tenant:
+          type: string
+      required:
+        - tenant
+        - extension
       type: object
     Trace:
       additionalProperties: false
@@ -4290,6 +4366,55 @@ paths:
       security:
         - token: []
       summary: List registrations
+  /v1/rooms:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-rooms
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTenantRoom"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List rooms
   /v1/routes:
     get:
       description: Not for a tenant's token.
@@ -5858,6 +5983,140 @@ paths:
       security:
         - token: []
       summary: Get one queue's counts of callers and agents
+  /v1/tenants/{tenant}/rooms/{name}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-rooms-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one room
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-rooms-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TenantRoom"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one room
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-rooms-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one room; null clears a field
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-rooms-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TenantRoom"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one room
   /v1/token:
     get:
       description: A tenant's token sees only that tenant.

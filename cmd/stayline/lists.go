@@ -41,7 +41,7 @@ func init() {
 			return client.HangUp(cmd.Context(), ident.CallID(args[0]))
 		})
 
-	list := &cobra.Command{Use: "list", Short: "List tenants, phones, groups, menus, queues, parking, numbers, trunks or routes"}
+	list := &cobra.Command{Use: "list", Short: "List tenants, phones, groups, menus, queues, rooms, parking, numbers, trunks or routes"}
 	root.AddCommand(list)
 	scoped := []string{"tenant", "q"}
 	listCommand(list, "tenants", "List tenants", "/v1/tenants", []string{"q"},
@@ -56,6 +56,8 @@ func init() {
 		"TENANT EXTENSION NAME AGENTS OVERFLOW", func(q directory.TenantQueue) []any {
 			return []any{q.Tenant, q.Extension, q.Name, len(q.Agents), q.Overflow}
 		})
+	listCommand(list, "rooms", "List conference rooms", "/v1/rooms", scoped,
+		"TENANT EXTENSION MAX_PARTIES", func(r directory.TenantRoom) []any { return []any{r.Tenant, r.Extension, r.Seats()} })
 	listCommand(list, "parking", "List parking slots", "/v1/parking", scoped,
 		"TENANT EXTENSION SLOTS", func(p directory.TenantParking) []any { return []any{p.Tenant, p.Extension, p.Slots} })
 	listCommand(list, "numbers", "List public numbers", "/v1/numbers", scoped,

@@ -55,6 +55,11 @@ func provisioningRoutes(r router, s *provisioningAPI) {
 			err := cmp.Or(agree(&q.Extension, ref.Name), agree(&q.Tenant, ref.Tenant))
 			return directory.File{Tenants: []directory.Tenant{{Name: q.Tenant, Queues: []directory.Queue{q.Queue}}}}, err
 		}})
+	addCollection[InTenant, putInTenant[directory.TenantRoom], putInTenant[mergePatch]](r, collection[directory.TenantRoom]{s, directory.KindRoom, "rooms", tenants, tenants,
+		func(ref directory.Ref, room directory.TenantRoom) (directory.File, error) {
+			err := cmp.Or(agree(&room.Extension, ref.Name), agree(&room.Tenant, ref.Tenant))
+			return directory.File{Tenants: []directory.Tenant{{Name: room.Tenant, Rooms: []directory.Room{room.Room}}}}, err
+		}})
 	addCollection[InTenant, putInTenant[directory.TenantParking], putInTenant[mergePatch]](r, collection[directory.TenantParking]{s, directory.KindParking, "parking", tenants, tenants,
 		func(ref directory.Ref, p directory.TenantParking) (directory.File, error) {
 			err := cmp.Or(agree(&p.Extension, ref.Name), agree(&p.Tenant, ref.Tenant))
@@ -242,7 +247,7 @@ func (c collection[T]) get(ctx context.Context, ref directory.Ref) (thing T, err
 }
 
 // wrapping is the part of a problem's path that put added around the request's body.
-var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers|menus|queues)\.0|\.parking)?`)
+var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers|menus|queues|rooms)\.0|\.parking)?`)
 
 // put replaces the thing, unless the condition refuses the version that it would change.
 func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, cleared []string, condition func(*directory.Snapshot) error) (api.Changed, error) {

@@ -98,7 +98,7 @@ func (e *edit) lacksPlus(route Route) bool {
 
 func (t Tenant) settings() Tenant {
 	t.Phones, t.Groups, t.Numbers, t.Menus, t.Parking = nil, nil, nil, nil, nil
-	t.Queues = nil
+	t.Queues, t.Rooms = nil, nil
 	return t
 }
 
@@ -122,6 +122,7 @@ func (e *edit) tenantParts(at place, tenant Tenant) {
 
 func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 	e.checkPhone(at, tenant, phone)
+	phone.Supervisor.check(e, at)
 	if phone.Voicemail != nil {
 		old, _ := e.base.Phone(tenant.Name, phone.Extension)
 		phone.Voicemail = e.mailbox(at, phone.Voicemail, old.Voicemail)

@@ -20,11 +20,11 @@ type feature interface {
 // features has what reads each kind of feature. The tenant's field for it is in Tenant.eachFeature and Tenant.settings.
 var features = map[Kind]func(value []byte) feature{
 	KindGroup: decodeFeature[Group], KindMenu: decodeFeature[Menu], KindParking: decodeFeature[Parking],
-	KindQueue: decodeFeature[Queue],
+	KindQueue: decodeFeature[Queue], KindRoom: decodeFeature[Room],
 }
 
 var (
-	featureKinds   = []Kind{KindGroup, KindMenu, KindQueue, KindParking}
+	featureKinds   = []Kind{KindGroup, KindMenu, KindQueue, KindRoom, KindParking}
 	extensionKinds = append([]Kind{KindPhone}, featureKinds...)
 )
 
@@ -46,6 +46,9 @@ func (t Tenant) eachFeature(at place, visit func(place, Ref, feature)) {
 	for i, queue := range t.Queues {
 		one(KindQueue, queuesField, i, queue)
 	}
+	for i, room := range t.Rooms {
+		one(KindRoom, roomsField, i, room)
+	}
 	if t.Parking != nil {
 		one(KindParking, parkingField, alone, *t.Parking)
 	}
@@ -62,6 +65,8 @@ func (e *edit) feature(at place, ref Ref, f feature) {
 		old, _ := e.base.Group(ref.Tenant, ref.Name)
 		thing.Voicemail = e.mailbox(at, thing.Voicemail, old.Voicemail)
 		f = thing
+	case Room:
+		f = e.roomPINs(at, ref.Tenant, thing)
 	case Parking:
 		e.deleteAll(prefix(KindParking, ref.Tenant)) // A tenant has one.
 	}

@@ -26,7 +26,7 @@ func (t Tenant) hasNoSettings() bool { return reflect.DeepEqual(t.settings(), Te
 // Note marks a tenant whose settings are all given as their defaults. The mark is an empty Allow, which means the same and is kept in JSON.
 func (t *Tenant) Note(given GivenFields) {
 	for field := range given {
-		if t.hasNoSettings() && !slices.Contains([]string{"name", phonesField, groupsField, numbersField, menusField, queuesField, parkingField}, strings.ToLower(field)) {
+		if t.hasNoSettings() && !slices.Contains([]string{"name", phonesField, groupsField, numbersField, menusField, queuesField, roomsField, parkingField}, strings.ToLower(field)) {
 			t.Allow = []string{}
 		}
 	}

@@ -66,6 +66,7 @@ type Tenant struct {
 	Numbers []Number `yaml:"numbers,omitempty" json:"numbers,omitempty"`
 	Menus   []Menu   `yaml:"menus,omitempty" json:"menus,omitempty" level:"2"`
 	Queues  []Queue  `yaml:"queues,omitempty" json:"queues,omitempty" level:"2"`
+	Rooms   []Room   `yaml:"rooms,omitempty" json:"rooms,omitempty" level:"2"`
 	Parking *Parking `yaml:"parking,omitempty" json:"parking,omitempty" level:"2"`
 }
 
@@ -94,6 +95,8 @@ type Phone struct {
 	Voicemail *Voicemail `yaml:"voicemail,omitempty" json:"voicemail,omitempty" level:"2"`
 	// Intercom lets colleagues make the phone answer by itself.
 	Intercom bool `yaml:"intercom,omitempty" json:"intercom,omitempty" level:"2"`
+	// Supervisor lets it listen to colleagues' calls.
+	Supervisor *Supervisor `yaml:"supervisor,omitempty" json:"supervisor,omitempty" level:"2"`
 }
 
 // Forward says where an extension's calls go in each case.
@@ -181,6 +184,7 @@ type Directory interface {
 	Queues(tenant string) []Queue
 	// HasQueues reports whether the tenant has any. The tenant "" stands for all.
 	HasQueues(tenant string) bool
+	Room(tenant, extension string) (Room, bool)
 	Mailbox(tenant, extension string) (Voicemail, bool)
 	// MailboxChanges returns the counts of the extension's FormerMailbox.
 	MailboxChanges(tenant, extension string) (closed, resets uint32)

@@ -25,6 +25,7 @@ const (
 	KindEmergency Kind = 'e'
 	KindMenu      Kind = 'm'
 	KindQueue     Kind = 'q'
+	KindRoom      Kind = 'c'
 	KindParking   Kind = 'l'
 )
 
@@ -40,7 +41,7 @@ const (
 
 var kindNames = map[Kind]string{
 	KindTenant: "tenant", KindPhone: "phone", KindGroup: "group", KindNumber: "number",
-	KindTrunk: "trunk", KindRoute: "route", KindEmergency: "emergency", KindMenu: "menu", KindQueue: "queue", KindParking: "parking",
+	KindTrunk: "trunk", KindRoute: "route", KindEmergency: "emergency", KindMenu: "menu", KindQueue: "queue", KindRoom: "room", KindParking: "parking",
 }
 
 func (k Kind) String() string { return kindNames[k] }

@@ -20,6 +20,7 @@ const (
 	numbersField = "numbers"
 	menusField   = "menus"
 	queuesField  = "queues"
+	roomsField   = "rooms"
 	parkingField = "parking"
 
 	writeBytes = 64 << 10

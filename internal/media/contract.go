@@ -58,6 +58,8 @@ type Spec struct {
 	Prompt Prompt `cbor:"151,keyasint,omitzero" level:"2"`
 	Keys   Keys   `cbor:"152,keyasint,omitzero" level:"2"`
 	Tap    Tap    `cbor:"153,keyasint,omitzero" level:"2"`
+	// Mix needs Codecs too.
+	Mix Mix `cbor:"154,keyasint,omitzero" level:"2"`
 
 	Track Track `cbor:"80,keyasint,omitzero" level:"2"`
 }

@@ -53,7 +53,13 @@ const (
 	// Note tells how far the SRTP of the anchor To's end has been accepted. Query asks for such notes. Both need level 2.
 	Note
 	Query
+	// Voice is a mixer.Frame from the anchor From for the mixer at To's address, and Mixed is one that goes the other way. Both need level 2.
+	Voice
+	Mixed
 )
+
+// IsSound reports whether entries of the kind are on their way between ends, and not for a relay itself.
+func (k Kind) IsSound() bool { return k < Probe || k == Voice || k == Mixed }
 
 // Detour says whether an entry may go back to the last holder of its address. It is the high half of a byte.
 type Detour uint8

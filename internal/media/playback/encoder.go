@@ -1,8 +1,8 @@
 package playback
 
 import (
-	"bytes"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/pion/opus"
@@ -17,7 +17,7 @@ import (
 type encoder struct {
 	codec  media.Codec
 	budget *semaphore.Weighted
-	opus   *opus.Encoder
+	Encoder
 }
 
 // encode returns the clip's frames from first to before end.
@@ -41,29 +41,32 @@ func (e *encoder) encode(ctx context.Context, c *clip, first, end int) [][]byte 
 				samples[i] = g711.DecodeUlawFrame(code)
 			}
 		}
-		block = append(block, e.frame(samples[:]))
+		block = append(block, e.Append(nil, e.codec, samples[:]))
 	}
 	return block
 }
 
-// frame returns nil for a listener without a codec.
-func (e *encoder) frame(samples []int16) []byte {
-	switch e.codec {
+// Encoder makes the payloads of one stream. The zero Encoder is ready.
+type Encoder struct{ opus *opus.Encoder }
+
+// Append encodes 20 ms of samples. It appends nothing for a listener without a codec.
+func (e *Encoder) Append(out []byte, codec media.Codec, samples []int16) []byte {
+	switch codec {
 	case media.PCMU:
-		return music.Encode(make([]byte, 0, frameSize), samples, g711.EncodeUlawFrame)
+		return music.Encode(slices.Grow(out, frameSize), samples, g711.EncodeUlawFrame)
 	case media.PCMA:
-		return music.Encode(make([]byte, 0, frameSize), samples, g711.EncodeAlawFrame)
+		return music.Encode(slices.Grow(out, frameSize), samples, g711.EncodeAlawFrame)
 	case media.Opus:
 		if e.opus == nil {
 			e.opus, _ = opus.NewEncoder(opus.WithApplication(opus.ApplicationVoIP), opus.WithBitrate(opusBitrate)) // Both are valid.
 		}
 		var buffer [maxOpusFrame]byte
 		if size, err := e.opus.EncodeSILK(samples, opus.BandwidthNarrowband, buffer[:]); err == nil {
-			return bytes.Clone(buffer[:size])
+			return append(out, buffer[:size]...)
 		}
 	case media.NoCodec:
 	}
-	return nil
+	return out
 }
 
 // maxOpusFrame is from RFC 6716 §3.2.1.
@@ -71,7 +74,7 @@ const opusBitrate, maxOpusFrame = 20_000, 1276
 
 var silences = sync.OnceValue(func() (all [media.Opus + 1][]byte) {
 	for codec := range all {
-		all[codec] = (&encoder{codec: media.Codec(codec)}).frame(make([]int16, frameSize))
+		all[codec] = new(Encoder).Append(nil, media.Codec(codec), make([]int16, frameSize))
 	}
 	return all
 })

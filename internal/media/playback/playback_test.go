@@ -168,7 +168,7 @@ func BenchmarkFrame(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			e := encoder{codec: codec}
 			for i := 0; b.Loop(); i = (i + frameSize) % len(menu.samples) {
-				e.frame(menu.samples[i : i+frameSize])
+				e.Append(nil, e.codec, menu.samples[i:i+frameSize])
 			}
 		})
 	}

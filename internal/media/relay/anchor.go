@@ -43,6 +43,7 @@ type anchor struct {
 	opened       uint64             // The count of Relay.changes from which it relays.
 	srtp         *keying            // Nil for plain RTP.
 	answering    *answering         // Nil in an ordinary call.
+	seat         *seat              // Likewise.
 	conversation *tape.Conversation // Nil unless the call is being recorded here.
 	quality      packet.Quality
 	order        order
@@ -121,13 +122,14 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, nam
 	if first && a.allocated || !first && resumes {
 		a.latch.Loosen(now)
 	}
-	if spec.Peer.IsValid() || spec.Music.On {
+	if spec.Peer.IsValid() || spec.Music.On || spec.Mix.Seated() {
 		a.latch.Connect(now)
 	}
 	if a.state != installed {
 		a.opened, a.reportAt = change, now+media.ReportEvery
 	}
 	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch || spec.Owner != old.Owner
+	a.followMix(spec)
 	a.state, a.spec, a.orders = installed, *spec, ordersOf(spec)
 	a.expires = now + reserveTime
 	a.learn(now)

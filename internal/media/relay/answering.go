@@ -113,9 +113,9 @@ func (a *anchor) stopAnswering() {
 	}
 }
 
-// isAnswered reports whether the end may be played a prompt or silence.
+// isAnswered reports whether the end may be played a prompt, a mix or silence.
 func (a *anchor) isAnswered() bool {
-	return a.prompting() || a.answering != nil && !a.spec.Peer.IsValid()
+	return a.prompting() || a.seat != nil || a.answering != nil && !a.spec.Peer.IsValid()
 }
 
 func (a *anchor) prompting() bool { return a.answering != nil && a.answering.prompt != nil }

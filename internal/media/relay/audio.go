@@ -65,6 +65,9 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 	if a.conversation != nil {
 		a.conversation.Said(p)
 	}
+	if a.seat != nil {
+		a.speak(p, w)
+	}
 	return p
 }
 
@@ -96,7 +99,7 @@ func (a *anchor) outdates(e *link.Entry) bool {
 // deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.
 func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 	switch kind := packet.Classify(e.Data); {
-	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.prompting() || a.ringing.insists(w.now)):
+	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.prompting() || a.ringing.insists(w.now) || a.hearsInMix(e.Data, w.now)):
 		return false
 	case kind == packet.IsRTP && !a.order.admits(e.Data, w.now):
 		stale.Inc()

@@ -18,6 +18,8 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 			return true
 		case lot.waitsFor(e), !w.mayRelay(place):
 			return false
+		case e.Kind == link.Voice:
+			return w.toMixer(e, place)
 		case !place.held && !place.yields(w.now):
 			return w.keepWay(e, place) || w.passOn(e, place) || w.handBack(e, place)
 		case !place.held && w.offer(e, place):
@@ -115,6 +117,10 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 	case e.Kind == link.Arrival:
 		if a.accept(e, w) {
 			result = accepted
+		}
+	case e.Kind == link.Mixed:
+		if a.deliverMixed(e, w) {
+			result = delivered
 		}
 	case e.From != a.orders.peer && e.From != a.spec.PeerOnward:
 		notPeer.Inc()

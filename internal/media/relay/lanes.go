@@ -51,7 +51,7 @@ func bundles(from *link.Receiver) *lane {
 		entries, drained := from.Receive()
 		if late {
 			count := len(entries) // A late probe still shows that the link works.
-			entries = slices.DeleteFunc(entries, func(e link.Entry) bool { return e.Kind < link.Probe })
+			entries = slices.DeleteFunc(entries, func(e link.Entry) bool { return e.Kind.IsSound() })
 			stale.Add(float64(count - len(entries)))
 		}
 		return entries, drained

@@ -99,12 +99,18 @@ func (a *anchor) play(frame int64, w *worker) bool {
 	if p := w.routes.place(a.at.Addr()); p == nil || !p.held && (!p.confirmed || !p.yields(w.now)) {
 		return false // Music is not handed back, so the next holder's would play over it.
 	}
+	if a.seat != nil && !a.keepSeat(frame, w) {
+		return false
+	}
 	news := a.news()
 	prompt, prompting := a.nextOfPrompt() // It takes its time though the end is muted.
 	ready := false
 	if !a.spec.Mute {
 		p := a.compose(prompt, prompting, frame, w)
 		ready = p != nil && a.prepare(p, fromMusic, w)
+	}
+	if ready && a.seat != nil {
+		a.seat.played = frame
 	}
 	if a.news() != news {
 		w.relay.announce(a)
@@ -124,7 +130,7 @@ func (a *anchor) compose(prompt []byte, prompting bool, frame int64, w *worker) 
 		p = a.carry(buffer, frame, payload)
 	case m.On && m.Tone == media.NoTone:
 		p = a.player.Next(buffer, frame, m.PayloadType)
-	case a.answering != nil && !a.spec.Peer.IsValid():
+	case a.answering != nil && !a.spec.Peer.IsValid() && !a.mixedWithin(unfedAfter, w.now):
 		p = a.carry(buffer, frame, nil)
 	default:
 		return nil

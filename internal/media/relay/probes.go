@@ -99,7 +99,7 @@ func (w *worker) probed(e *link.Entry) {
 
 // Vitals may be called from any goroutine.
 func (r *Relay) Vitals() media.Vitals {
-	vitals := media.Vitals{Links: map[ident.Incarnation]media.LinkQuality{}, Late: r.hunger.late.Load(), Starved: r.hunger.starved.Load()}
+	vitals := media.Vitals{Links: map[ident.Incarnation]media.LinkQuality{}, Late: r.hunger.late.Load(), Starved: r.hunger.starved.Load(), MixersFull: r.mixers.full()}
 	r.prober.mu.Lock()
 	defer r.prober.mu.Unlock()
 	var longest time.Duration

@@ -67,6 +67,7 @@ type Relay struct {
 	crew       *crew
 	library    *playback.Library
 	recorder   *tape.Recorder
+	mixers     mixers
 	musician   *worker
 	names      *stream.Names
 	prober     prober
@@ -138,7 +139,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 		r.link.Close()
 		return nil, err
 	}
-	r.crew, r.musician = newCrew(r), newWorker(r)
+	r.crew, r.musician, r.mixers = newCrew(r), newWorker(r), newMixers()
 	ctx, r.stop = context.WithCancel(ctx)
 	r.library = playback.NewLibrary(ctx, playback.Sources{Provisioned: c.Music, Replacement: c.Replacement, Files: c.Files}, c.Log)
 	r.recorder = tape.NewRecorder(ctx, c.Files, c.Log)
@@ -151,7 +152,7 @@ func (r *Relay) run(ctx context.Context) {
 	defer r.recorder.Wait()
 	defer r.library.Wait()
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic, r.watchCores} {
+	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic, r.runMixers, r.watchCores} {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()

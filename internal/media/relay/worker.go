@@ -47,6 +47,9 @@ type worker struct {
 	// What the packet in hand becomes when it is decrypted or made, and when it is encrypted.
 	plain, sealed [engine.MaxPayload]byte
 	note          [64]byte // For what goes to or from a witness.
+	// What is on its way to a mixer, and to a seat.
+	voiceEntry, seatEntry link.Entry
+	voiceFrame, seatFrame [engine.MaxPayload]byte
 }
 
 func newWorker(r *Relay) *worker {
@@ -139,7 +142,7 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 			if i%warmAtOnce == 0 {
 				w.warm(entries[i:])
 			}
-			if e := &entries[i]; e.Kind < link.Probe {
+			if e := &entries[i]; e.Kind.IsSound() {
 				w.route(e, &l.lot)
 				count++
 			} else {

@@ -1,0 +1,164 @@
+package mixer
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+
+	"stayline/internal/media"
+)
+
+// MaxSpeakers is how many voices are mixed at once. More would add only their lines' noise, and each needs an encoder of its own.
+const MaxSpeakers = 6
+
+// mix is the seats that hear each other.
+type mix struct {
+	seats    []*seat
+	byAnchor map[netip.AddrPort]*seat
+	speakers []*seat
+	// shared has what the other seats hear, once for each codec and set of channels.
+	shared []*output
+	out    Frame
+}
+
+type seat struct {
+	anchor        netip.AddrPort
+	speaks, hears media.MixChannels
+	play          media.Codec
+	keptAt        uint32
+
+	voice   *voice // Nil until it has sent speech.
+	samples [frameSize]int16
+	level   int     // Its recent peak of loudness.
+	own     *output // Set while it is a speaker.
+}
+
+func (x *mix) hear(from netip.AddrPort, f *Frame, frame uint32) {
+	s := x.byAnchor[from]
+	if s == nil {
+		s = &seat{anchor: from}
+		x.byAnchor[from], x.seats = s, append(x.seats, s)
+		seats.Inc()
+	}
+	if f.Speaks != s.speaks { // What was said on one channel must not come out on another.
+		s.voice, s.level, s.samples = nil, 0, [frameSize]int16{}
+	}
+	if s.speaks, s.hears, s.play, s.keptAt = f.Speaks, f.Hears, f.Play, frame; len(f.Payload) > 0 && s.speaks != 0 {
+		if s.voice == nil {
+			s.voice = newVoice()
+		}
+		s.voice.add(f)
+	}
+}
+
+func (x *mix) skip(frames uint32) {
+	if frames == 0 {
+		return
+	}
+	for _, s := range x.seats {
+		if s.voice != nil {
+			s.voice.skip(int(frames) * frameSize)
+		}
+	}
+}
+
+func (x *mix) expire(frame uint32) {
+	x.seats = slices.DeleteFunc(x.seats, func(s *seat) bool {
+		if frame-s.keptAt <= keptFrames {
+			return false
+		}
+		delete(x.byAnchor, s.anchor)
+		seats.Dec()
+		s.voice = nil
+		return true
+	})
+	x.speakers = slices.DeleteFunc(x.speakers, func(s *seat) bool {
+		if s.voice == nil {
+			s.own = nil
+		}
+		return s.voice == nil
+	})
+}
+
+// play sends each seat its next frame, and returns the load of that.
+func (x *mix) play(where place, frame uint32, send Send) (load int) {
+	for _, s := range x.seats {
+		if load += seatLoad; s.voice != nil {
+			load += s.listen()
+			x.consider(s)
+		}
+	}
+	for _, s := range x.seats {
+		if s.hears == 0 {
+			continue
+		}
+		out := x.outputOf(s)
+		if out.frame != frame || out.payload == nil {
+			load += out.encode(x.sum(s), s.play)
+			out.frame = frame
+		}
+		if len(out.payload) > 0 {
+			x.out = Frame{ID: where.id, Hears: s.hears, Codec: s.play, Timestamp: frame, Payload: out.payload}
+			send(where.at, s.anchor, &x.out)
+		}
+	}
+	return load
+}
+
+// listen takes the seat's next samples, and returns the load of its decoder. Its level falls by half in about 0.2 s.
+func (s *seat) listen() (load int) {
+	s.voice.read(&s.samples)
+	loudness := 0
+	for _, sample := range s.samples {
+		loudness += max(int(sample), -int(sample))
+	}
+	if s.level = max(loudness, s.level*15/16); s.voice.codec == media.Opus {
+		return decoderLoad
+	}
+	return 0
+}
+
+// consider makes a seat a speaker if there is room, or if it is twice as loud as one. So noise displaces nobody.
+func (x *mix) consider(s *seat) {
+	if s.own != nil {
+		return
+	}
+	if len(x.speakers) == MaxSpeakers {
+		quietest := slices.MinFunc(x.speakers, func(a, b *seat) int { return cmp.Compare(a.level, b.level) })
+		if s.level <= 2*quietest.level {
+			return
+		}
+		quietest.own, x.speakers = nil, slices.DeleteFunc(x.speakers, func(other *seat) bool { return other == quietest })
+	}
+	s.own, x.speakers = &output{}, append(x.speakers, s)
+}
+
+func (x *mix) outputOf(s *seat) *output {
+	if s.own != nil {
+		return s.own
+	}
+	for _, out := range x.shared {
+		if out.hears == s.hears && out.codec == s.play {
+			return out
+		}
+	}
+	x.shared = append(x.shared, &output{hears: s.hears, codec: s.play})
+	return x.shared[len(x.shared)-1]
+}
+
+// sum returns what a seat hears.
+func (x *mix) sum(listener *seat) (samples [frameSize]int16) {
+	var total [frameSize]int32
+	for _, s := range x.speakers {
+		if s != listener && s.speaks&listener.hears != 0 {
+			for i, sample := range &s.samples {
+				total[i] += int32(sample)
+			}
+		}
+	}
+	for i, sample := range &total {
+		samples[i] = int16(min(max(sample, -math.MaxInt16), math.MaxInt16))
+	}
+	return samples
+}

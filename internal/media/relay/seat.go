@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/link"
+	"stayline/internal/media/mixer"
+	"stayline/internal/media/music"
+	"stayline/internal/media/packet"
+)
+
+const (
+	// An end whose mixer has sent nothing for unmixedAfter hears its peer again. One without a peer is sent silence after unfedAfter.
+	unmixedAfter, unfedAfter = 5 * music.FrameTime, time.Second
+	// eagerTime is how long after a change of the routes a silent seat shows itself at every frame, since its mixer may be new.
+	eagerTime = time.Second
+	// maxSlip is how many frames a mixer's count may be off the anchor's before it is taken for another's.
+	maxSlip = 10
+)
+
+// seat is an anchor's part in a mix. All of it runs under the anchor's lock.
+type seat struct {
+	// mixer is the mix's address according to routes.
+	mixer  netip.Addr
+	routes *routes
+
+	sentAt, mixedAt time.Duration
+	allowance       allowance
+	// Frames are counted as the anchor's own sounds count them. Offset is added to the mixer's count.
+	tick, played int64
+	offset       uint32
+}
+
+func (s *seat) locate(mix *media.Mix, w *worker) netip.Addr {
+	if s.routes != w.routes {
+		s.mixer, s.routes = mix.Address(w.routes.view), w.routes
+	}
+	return s.mixer
+}
+
+// followMix comes before the anchor's Spec is replaced.
+func (a *anchor) followMix(spec *media.Spec) {
+	switch {
+	case !spec.Mix.Seated():
+		a.seat = nil
+	case a.seat == nil:
+		a.seat = &seat{}
+	default:
+		a.seat.routes = nil
+	}
+}
+
+// speak passes an RTP packet of the end's to its mixer.
+func (a *anchor) speak(p packet.RTP, w *worker) {
+	codec := a.spec.Codecs.Of(p.PayloadType())
+	if codec != media.NoCodec && a.spec.Mix.Speaks != 0 && !a.orders.holds && !a.prompting() && a.seat.allowance.take(w.now) {
+		a.tellMixer(mixer.Frame{Codec: codec, SSRC: p.SSRC(), Timestamp: p.Timestamp(), Payload: p.Payload()}, w)
+	}
+}
+
+func (a *anchor) tellMixer(f mixer.Frame, w *worker) {
+	mix := &a.spec.Mix
+	at := a.seat.locate(mix, w)
+	own, to := w.routes.place(a.at.Addr()), w.routes.place(at)
+	if own == nil || to == nil {
+		return
+	}
+	f.ID, f.Speaks, f.Hears, f.Play, a.seat.sentAt = mix.ID, mix.Speaks, mix.Hears, a.spec.Codecs.Play, w.now
+	w.voiceEntry = link.Entry{ // The port keeps the seats apart wherever their packets wait.
+		Kind: link.Voice, From: a.at, To: netip.AddrPortFrom(at, a.at.Port()), FromEpoch: cmp.Or(own.released, own.epoch), Data: f.AppendTo(w.voiceFrame[:0]),
+	}
+	w.toMixer(&w.voiceEntry, to)
+}
+
+// keepSeat is called for each frame of the anchor's own sounds. It reports false if the mixer's sound has filled that one.
+func (a *anchor) keepSeat(frame int64, w *worker) (free bool) {
+	s, every := a.seat, mixer.KeepEvery
+	if w.now-w.routes.made < eagerTime {
+		every = music.FrameTime / 2
+	}
+	if s.tick = frame; a.spec.Mix.Hears != 0 && w.now-s.sentAt >= every {
+		a.tellMixer(mixer.Frame{}, w)
+	}
+	return frame > s.played
+}
+
+// mixedWithin reports whether the end has lately been sent a mixer's sound.
+func (a *anchor) mixedWithin(span, now time.Duration) bool {
+	return a.seat != nil && a.spec.Mix.Hears != 0 && a.seat.mixedAt != 0 && now-a.seat.mixedAt < span
+}
+
+// hearsInMix reports whether the peer's RTP packet reaches the end through the mixer instead.
+func (a *anchor) hearsInMix(p packet.RTP, now time.Duration) bool {
+	return a.mixedWithin(unmixedAfter, now) && !a.spec.Codecs.IsKeypad(p.PayloadType())
+}
+
+// deliverMixed is deliver for a mixer's frame. It must be of the end's present mix, mixer and channels.
+func (a *anchor) deliverMixed(e *link.Entry, w *worker) bool {
+	s, mix := a.seat, &a.spec.Mix
+	f, ok := mixer.Parse(e.Data)
+	switch {
+	case !ok || s == nil || f.ID != mix.ID || f.Hears&^mix.Hears != 0 || f.Codec != a.spec.Codecs.Play || e.From.Addr() != s.locate(mix, w):
+		return false
+	case w.leftBehind(e):
+		olderEpoch.Inc()
+		return false
+	case s.tick == 0 || a.player == nil:
+		return false
+	}
+	if s.mixedAt = w.now; a.orders.deaf || a.prompting() {
+		return false
+	}
+	frame := s.tick + int64(int32(f.Timestamp+s.offset-uint32(s.tick)))
+	if max(frame-s.tick, s.tick-frame) > maxSlip {
+		frame = max(s.tick, s.played+1)
+		s.offset = uint32(frame) - f.Timestamp
+	}
+	if frame <= s.played {
+		return false
+	}
+	s.played = frame
+	return a.prepare(a.carry(w.plain[:], frame, f.Payload), fromMusic, w)
+}

@@ -3,7 +3,6 @@
 package address
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -107,7 +106,7 @@ func (b bound) Hold(ip netip.Addr, _ ident.Epoch) error {
 	if b.loopback && !ip.IsLoopback() {
 		return fmt.Errorf("%s is not a loopback address", ip)
 	}
-	return checkIPv4(ip)
+	return nil
 }
 
 func (bound) Missing(netip.Addr) (from, to time.Time) { return from, to }
@@ -118,10 +117,3 @@ func (bound) Drawn(netip.Addr) bool          { return true }
 func (bound) Expect(netip.Addr, ident.Epoch) {}
 func (bound) Release(netip.Addr)             {}
 func (bound) Close()                         {}
-
-func checkIPv4(ip netip.Addr) error {
-	if !ip.Is4() {
-		return errors.New(ip.String() + " is not an IPv4 address")
-	}
-	return nil
-}

@@ -75,7 +75,7 @@ func (l lan) incarnation() (*gate.Keeper, Mover) {
 }
 
 func (l lan) has(ip string) bool {
-	addresses, err := netlink.AddrList(l.near, netlink.FAMILY_V4)
+	addresses, err := netlink.AddrList(l.near, netlink.FAMILY_ALL)
 	nettest.Must(l, err)
 	return slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.String() == ip })
 }
@@ -390,6 +390,7 @@ func openGate() *switchGate {
 type sessions struct{ down atomic.Bool }
 
 func (s *sessions) Up() bool                          { return !s.down.Load() }
+func (s *sessions) Carry(ip netip.Addr) bool          { return s.Up() && ip.Is4() }
 func (*sessions) Announce(netip.Addr, bgp.Rank) error { return nil }
 func (*sessions) Withdraw(netip.Addr, bgp.Rank) error { return nil }
 

@@ -2,14 +2,17 @@ package address
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/base/rawconn"
 
 	"github.com/mdlayher/arp"
@@ -59,7 +62,7 @@ func newARP(c Config) (Mover, error) {
 	return f, nil
 }
 
-// announcer draws addresses by gratuitous ARP.
+// announcer draws addresses by gratuitous ARP and by neighbour advertisements.
 type announcer struct {
 	*floating
 	conn *packet.Conn
@@ -101,6 +104,9 @@ func (a announcer) hold(d *draw) {
 
 // announce sends an ARP request for the address from the address itself (RFC 5227 §2.3).
 func announce(conn *packet.Conn, own net.HardwareAddr, ip netip.Addr) error {
+	if ip.Is6() {
+		return advertise(conn, own, ip)
+	}
 	request, err := arp.NewPacket(arp.OperationRequest, own, ip, make(net.HardwareAddr, len(own)), ip)
 	if err != nil {
 		return err
@@ -111,4 +117,26 @@ func announce(conn *packet.Conn, own net.HardwareAddr, ip netip.Addr) error {
 	}
 	_, err = conn.WriteTo(body, &packet.Addr{HardwareAddr: broadcast})
 	return err
+}
+
+// advertise sends all nodes an advertisement that overrides what they know of the address (RFC 4861 §7.2.6).
+func advertise(conn *packet.Conn, own net.HardwareAddr, ip netip.Addr) error {
+	const advertisement, override, targetLinkAddress, onLinkOnly = 136, 0x20, 2, 255
+	message := slices.Concat([]byte{advertisement, 4: override, 7: 0}, ip.AsSlice(), []byte{targetLinkAddress, 1}, own)
+	body := inet.Header{From: ip, To: netip.IPv6LinkLocalAllNodes(), Protocol: unix.IPPROTO_ICMPV6, HopLimit: onLinkOnly}.Packet(message)
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// It borrows the socket for ARP, since one for IPv6 would get a copy of every packet.
+	return rawconn.Control(raw, func(fd int) error {
+		bound, err := unix.Getsockname(fd)
+		if err != nil {
+			return err
+		}
+		return unix.Sendto(fd, body, 0, &unix.SockaddrLinklayer{
+			Ifindex: bound.(*unix.SockaddrLinklayer).Ifindex, Halen: 6, Addr: [8]byte{0x33, 0x33, 5: 1},
+			Protocol: binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_IPV6)),
+		})
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/mdlayher/packet"
 	"golang.org/x/net/bpf"
@@ -16,18 +17,7 @@ import (
 // watchArrivals calls seen for packets that the network delivers to this machine for an address, whether or not the
 // machine has it, until seen returns false or ctx ends. It skips most of those that come while seen runs.
 func watchArrivals(ctx context.Context, ip netip.Addr, seen func() (more bool)) error {
-	filter, err := bpf.Assemble([]bpf.Instruction{
-		bpf.LoadAbsolute{Off: 16, Size: 4},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: binary.BigEndian.Uint32(ip.AsSlice()), SkipTrue: 7},
-		bpf.LoadExtension{Num: bpf.ExtProto},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_IP, SkipTrue: 5},
-		bpf.LoadExtension{Num: bpf.ExtType},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.PACKET_HOST, SkipTrue: 3},
-		bpf.LoadExtension{Num: bpf.ExtLinkLayerType},
-		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ARPHRD_LOOPBACK, SkipTrue: 1},
-		bpf.RetConstant{Val: 1},
-		bpf.RetConstant{},
-	})
+	filter, err := bpf.Assemble(addressedTo(ip))
 	if err != nil {
 		return err
 	}
@@ -55,4 +45,23 @@ func shrinkQueue(conn *packet.Conn) error {
 		return err
 	}
 	return rawconn.Control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 0) })
+}
+
+// addressedTo returns a filter for the packets that other machines send to an address.
+func addressedTo(ip netip.Addr) (filter []bpf.Instruction) {
+	require := func(load bpf.Instruction, test bpf.JumpTest, value uint32) {
+		filter = append(filter, load, bpf.JumpIf{Cond: test, Val: value, SkipTrue: 1}, bpf.RetConstant{})
+	}
+	protocol, offset := uint32(unix.ETH_P_IP), uint32(16)
+	if ip.Is6() {
+		protocol, offset = unix.ETH_P_IPV6, 24
+	}
+	for word := range slices.Chunk(ip.AsSlice(), 4) {
+		require(bpf.LoadAbsolute{Off: offset, Size: 4}, bpf.JumpEqual, binary.BigEndian.Uint32(word))
+		offset += 4
+	}
+	require(bpf.LoadExtension{Num: bpf.ExtProto}, bpf.JumpEqual, protocol)
+	require(bpf.LoadExtension{Num: bpf.ExtType}, bpf.JumpEqual, unix.PACKET_HOST)
+	require(bpf.LoadExtension{Num: bpf.ExtLinkLayerType}, bpf.JumpNotEqual, unix.ARPHRD_LOOPBACK)
+	return append(filter, bpf.RetConstant{Val: 1})
 }

@@ -39,15 +39,15 @@ func Clear(name string) (removed []netip.Addr, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("interface %s: %w", name, err)
 	}
-	addresses, err := netlink.AddrList(link, netlink.FAMILY_V4)
+	addresses, err := netlink.AddrList(link, netlink.FAMILY_ALL)
 	for errors.Is(err, netlink.ErrDumpInterrupted) {
-		addresses, err = netlink.AddrList(link, netlink.FAMILY_V4)
+		addresses, err = netlink.AddrList(link, netlink.FAMILY_ALL)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("addresses of %s: %w", name, err)
 	}
 	for _, address := range addresses {
-		if ip, _ := netip.AddrFromSlice(address.IP); address.Label == label {
+		if ip, _ := netip.AddrFromSlice(address.IP); isOurs(address) {
 			if err := netlink.AddrDel(link, hostAddress(ip.Unmap())); err != nil && !errors.Is(err, unix.EADDRNOTAVAIL) {
 				return removed, fmt.Errorf("remove the stale address %s from %s: %w", address.IP, name, err)
 			}
@@ -109,5 +109,14 @@ func (d *device) change(apply func(netlink.Link, *netlink.Addr) error, ip netip.
 
 // hostAddress has a host prefix, so that the machine's own traffic never takes the address as its source.
 func hostAddress(ip netip.Addr) *netlink.Addr {
+	if ip.Is6() { // Here that takes a deprecated one. Duplicate detection would take a second, and find the last holder.
+		return &netlink.Addr{IPNet: netlink.NewIPNet(ip.AsSlice()), Flags: unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE, ValidLft: lifetime}
+	}
 	return &netlink.Addr{IPNet: netlink.NewIPNet(ip.AsSlice()), Label: label, ValidLft: lifetime, PreferedLft: lifetime}
+}
+
+// isOurs knows an IPv6 address, which can have no label, by the form that hostAddress gives it.
+func isOurs(address netlink.Addr) bool {
+	const flags = unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE | unix.IFA_F_DEPRECATED
+	return address.Label == label || address.Flags&flags == flags && address.ValidLft <= lifetime
 }

@@ -89,7 +89,7 @@ func (f *floating) Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress {
 	defer f.mu.Unlock()
 	d := f.takeAhead(ip, epoch)
 	switch {
-	case f.stopped || checkIPv4(ip) != nil:
+	case f.stopped:
 		return cluster.Failing
 	case d == nil:
 		d = f.fetch(ip, epoch, false)

@@ -49,6 +49,8 @@ type floating struct {
 	attract func(d *draw)
 	// unfit says why nothing can be drawn here, whatever was drawn before.
 	unfit func() error
+	// unrouted says the same of one address's family.
+	unrouted func(ip netip.Addr) error
 	// expected, released and closed may be nil.
 	expected func(ip netip.Addr, epoch ident.Epoch)
 	released func(ip netip.Addr, epoch ident.Epoch)
@@ -89,7 +91,7 @@ func (o *outcome) failure() error { return *cmp.Or(o.last.Load(), new(error)) }
 func newFloating(c Config) (*floating, error) {
 	f := &floating{
 		gate: c.Gate, log: c.Log, restored: c.OnRestored, giving: c.Giving, onArrived: c.OnArrived, move: c.Move(), unfit: c.Link.Fault,
-		tenures: map[netip.Addr]*tenure{}, ahead: map[netip.Addr]*draw{}, done: make(chan struct{}),
+		tenures: map[netip.Addr]*tenure{}, ahead: map[netip.Addr]*draw{}, done: make(chan struct{}), unrouted: func(netip.Addr) error { return nil },
 	}
 	if c.Interface == "" {
 		return f, nil
@@ -127,9 +129,6 @@ func (f *floating) Expect(ip netip.Addr, epoch ident.Epoch) {
 }
 
 func (f *floating) Hold(ip netip.Addr, epoch ident.Epoch) error {
-	if err := checkIPv4(ip); err != nil {
-		return err
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.stopped {
@@ -180,9 +179,9 @@ func (f *floating) Fault(ip netip.Addr) error {
 	case t == nil:
 		return nil
 	case t.draw.drawn():
-		return cmp.Or(f.unfit(), t.adding.failure())
+		return cmp.Or(f.unfit(), f.unrouted(ip), t.adding.failure())
 	}
-	return cmp.Or(f.unfit(), t.adding.failure(), t.draw.failure())
+	return cmp.Or(f.unfit(), f.unrouted(ip), t.adding.failure(), t.draw.failure())
 }
 
 // Unfit counts a repeat of the hook that fails: its address stays here, but another would not come.

@@ -2,11 +2,13 @@ package address
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/cluster/bgp"
 )
 
@@ -18,6 +20,8 @@ var errNoSession = errors.New("it has no BGP session with any router")
 // Routers are a node's BGP sessions.
 type Routers interface {
 	Up() bool
+	// Carry reports whether a session of the address's family is up.
+	Carry(ip netip.Addr) bool
 	Announce(ip netip.Addr, rank bgp.Rank) error
 	Withdraw(ip netip.Addr, rank bgp.Rank) error
 }
@@ -49,6 +53,12 @@ func newRouted(c Config) (Mover, error) {
 		}
 		return c.Link.Fault()
 	}
+	f.unrouted = func(ip netip.Addr) error {
+		if !c.Routers.Carry(ip) {
+			return fmt.Errorf("%w over %s", errNoSession, inet.FamilyName(ip))
+		}
+		return nil
+	}
 	// The route goes only after the address has lingered, so a planned move never leaves the routers without one.
 	f.released = func(ip netip.Addr, epoch ident.Epoch) { r.withdraw(ip, heldRank(epoch)) }
 	return f, nil
@@ -76,7 +86,7 @@ func (r routes) announce(d *draw, rank bgp.Rank) {
 		}
 		return r.routers.Announce(d.ip, rank)
 	})
-	for d.ctx.Err() == nil && !r.routers.Up() {
+	for d.ctx.Err() == nil && !r.routers.Carry(d.ip) {
 		clock.Pause(d.ctx, gatePoll)
 	}
 	if d.ctx.Err() == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
+	"stayline/internal/base/inet"
 	"stayline/internal/base/trouble"
 )
 
@@ -70,6 +72,15 @@ func (s *sessions) up() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.down) < len(s.config.Peers)
+}
+
+func (s *sessions) carry(ip netip.Addr) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.config.Peers, func(peer netip.Addr) bool {
+		_, down := s.down[peer]
+		return !down && inet.SameFamily(peer, ip)
+	})
 }
 
 func (s *sessions) report(ctx context.Context) {

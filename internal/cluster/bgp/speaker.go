@@ -93,6 +93,9 @@ func (s *Speaker) Close() { s.server.Stop() }
 // Up reports whether any router has a session.
 func (s *Speaker) Up() bool { return s.sessions.up() }
 
+// Carry reports whether a session of the address's family is up. Each carries only the routes of its own.
+func (s *Speaker) Carry(ip netip.Addr) bool { return s.sessions.carry(ip) }
+
 // Announce adds the route to an address, or raises its rank. A router whose session comes up later gets it then.
 func (s *Speaker) Announce(ip netip.Addr, rank Rank) error {
 	s.mu.Lock()
@@ -127,7 +130,17 @@ func (s *Speaker) Withdraw(ip netip.Addr, rank Rank) error {
 
 func (s *Speaker) path(ip netip.Addr, more ...bgp.PathAttributeInterface) ([]*apiutil.Path, error) {
 	prefix, prefixErr := bgp.NewIPAddrPrefix(netip.PrefixFrom(ip, ip.BitLen()))
-	ownEnd, hopErr := bgp.NewPathAttributeNextHop(netip.IPv4Unspecified()) // Each session puts in its own address.
+	family, ownEnd, hopErr := nextHop(prefix)
 	attributes := append([]bgp.PathAttributeInterface{bgp.NewPathAttributeOrigin(bgp.BGP_ORIGIN_ATTR_TYPE_IGP), ownEnd}, more...)
-	return []*apiutil.Path{{Family: bgp.RF_IPv4_UC, Nlri: prefix, Attrs: attributes}}, errors.Join(prefixErr, hopErr)
+	return []*apiutil.Path{{Family: family, Nlri: prefix, Attrs: attributes}}, errors.Join(prefixErr, hopErr)
+}
+
+// nextHop leaves the address open, and each session puts in its own.
+func nextHop(prefix *bgp.IPAddrPrefix) (bgp.Family, bgp.PathAttributeInterface, error) {
+	if prefix.Prefix.Addr().Is6() {
+		reach, err := bgp.NewPathAttributeMpReachNLRI(bgp.RF_IPv6_UC, []bgp.PathNLRI{{NLRI: prefix}}, netip.IPv6Unspecified())
+		return bgp.RF_IPv6_UC, reach, err
+	}
+	hop, err := bgp.NewPathAttributeNextHop(netip.IPv4Unspecified())
+	return bgp.RF_IPv4_UC, hop, err
 }

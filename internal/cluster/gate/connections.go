@@ -47,14 +47,16 @@ const (
 // ackRules drop the ACKs that a Priority forbids. They are on the IP output hook, where TCP simply keeps a dropped
 // segment for later. On the egress hook it would take each drop for congestion.
 type ackRules struct {
+	header
 	chain *nftables.Chain
 	// equal stands in for the comparison of two registers, which nftables lacks.
 	equal *nftables.Set
 }
 
-func newACKRules(name string) ackRules {
-	table := &nftables.Table{Name: name, Family: nftables.TableFamilyIPv4}
+func newACKRules(name string, h header) ackRules {
+	table := &nftables.Table{Name: name, Family: h.table}
 	return ackRules{
+		h,
 		&nftables.Chain{Table: table, Name: "acks", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityRaw},
 		&nftables.Set{Table: table, Name: "equal-bytes", Concatenation: true, KeyType: nftables.MustConcatSetType(nftables.TypeInetProto, nftables.TypeClassID)},
 	}
@@ -65,8 +67,8 @@ func (r ackRules) install(conn *nftables.Conn) error {
 	if err := conn.AddSet(r.equal, equalBytes()); err != nil {
 		return err
 	}
-	fill(conn, r.chain, append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}), stampAudio(),
-		r.dropOtherACKs(isRestrictedBareACK(), 0), r.dropOtherACKs(isRestrictedBareACK(), 1),
+	fill(conn, r.chain, append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}), r.stampAudio(),
+		r.dropOtherACKs(r.isRestrictedBareACK(), 0), r.dropOtherACKs(r.isRestrictedBareACK(), 1),
 		r.dropOtherACKs(isStrictACK(), 0), r.dropOtherACKs(isStrictACK(), 1))
 	return nil
 }
@@ -101,14 +103,11 @@ func dropResets() []expr.Any {
 
 // dropSocketlessResets keeps a service address from resetting connections while nothing listens on it: just after
 // its process has died, and just before its heir has a socket. The refusal of a SYN has an ACK, and passes.
-func (r ruleset) dropSocketlessResets() []expr.Any {
-	const sourceAt = 12
-	return slices.Concat(notOurs(), hasFlags(flagRST|flagACK, flagRST), []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: register},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP)},
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: sourceAt, Len: 4},
-		&expr.Lookup{SourceRegister: register, SetName: r.resetting.Name, SetID: r.resetting.ID, Invert: true},
-		&expr.Lookup{SourceRegister: register, DestRegister: register, IsDestRegSet: true, SetName: r.addresses.Name, SetID: r.addresses.ID},
+func (f family) dropSocketlessResets() []expr.Any {
+	return slices.Concat(notOurs(), hasFlags(flagRST|flagACK, flagRST), hasEtherType(f.etherType), []expr.Any{
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: f.sourceAt, Len: f.address.Bytes},
+		&expr.Lookup{SourceRegister: register, SetName: f.resetting.Name, SetID: f.resetting.ID, Invert: true},
+		&expr.Lookup{SourceRegister: register, DestRegister: register, IsDestRegSet: true, SetName: f.addresses.Name, SetID: f.addresses.ID},
 		&expr.Verdict{Kind: expr.VerdictDrop},
 	})
 }
@@ -119,14 +118,14 @@ func (k *Keeper) LetReset(ip netip.Addr) error {
 	const while = 10 * time.Minute
 	return k.withKernel(func() error {
 		return k.kernel.change(func() error {
-			return k.kernel.replace(k.kernel.resetting, nftables.SetElement{Key: ip.AsSlice(), Timeout: while})
+			return k.kernel.replace(k.kernel.familyOf(ip).resetting, nftables.SetElement{Key: ip.AsSlice(), Timeout: while})
 		})
 	})
 }
 
 func isRestricted() []expr.Any { return hasPriority(tagMask, restricted) }
 
-func isRestrictedBareACK() []expr.Any { return slices.Concat(isRestricted(), isBareACK()) }
+func (h header) isRestrictedBareACK() []expr.Any { return slices.Concat(isRestricted(), h.isBareACK()) }
 
 func isStrictACK() []expr.Any {
 	return slices.Concat(hasPriority(tagMask|loose, restricted), hasFlags(flagACK, flagACK))
@@ -151,11 +150,10 @@ func hasFlags(mask, want byte) []expr.Any {
 }
 
 // isBareACK tells a bare ACK by its flags and size: a segment with data either has PSH or is full.
-func isBareACK() []expr.Any {
-	const lengthAt, longestHeaders = 2, 20 + 60
+func (h header) isBareACK() []expr.Any {
 	return append(hasFlags(^byte(flagsOfECN), flagACK),
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: lengthAt, Len: 2},
-		&expr.Cmp{Op: expr.CmpOpLte, Register: register, Data: binary.BigEndian.AppendUint16(nil, longestHeaders)},
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: h.lengthAt, Len: 2},
+		&expr.Cmp{Op: expr.CmpOpLte, Register: register, Data: binary.BigEndian.AppendUint16(nil, h.longestBareACK)},
 	)
 }
 
@@ -163,11 +161,6 @@ func isBareACK() []expr.Any {
 // Unlike a priority, a TTL passes from a listener to its connections. Without the kernel's gate it has no effect.
 const NoBareACKs = 97
 
-func dropBareACKs() []expr.Any {
-	const ttlAt = 8
-	return append(isBareACK(),
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: ttlAt, Len: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: []byte{NoBareACKs}},
-		&expr.Verdict{Kind: expr.VerdictDrop},
-	)
+func (h header) dropBareACKs() []expr.Any {
+	return slices.Concat(hasByte(h.ttlAt, NoBareACKs), hasEtherType(h.etherType), h.isBareACK(), []expr.Any{&expr.Verdict{Kind: expr.VerdictDrop}})
 }

@@ -47,11 +47,15 @@ func loadStamp() []expr.Any {
 }
 
 // stampAudio is for packets that have one of our marks.
-func stampAudio() []expr.Any {
+func (h header) stampAudio() []expr.Any {
+	inPlace := func(tos uint16) []byte { return binary.BigEndian.AppendUint16(nil, tos<<h.tosShift) }
 	return slices.Concat([]expr.Any{
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 1, Len: 1},
-		&expr.Cmp{Register: register, Data: []byte{audioTOS}},
-	}, isUDP(), loadStamp(), []expr.Any{
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Len: 2},
+		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 2, Mask: inPlace(0xff), Xor: inPlace(0)},
+		&expr.Cmp{Register: register, Data: inPlace(audioTOS)},
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: register},
+		&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
+	}, loadStamp(), []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: nextRegister},
 		&expr.Verdict{Kind: expr.VerdictAccept},
 	})
@@ -65,9 +69,4 @@ func (r ruleset) dropStaleAudio() []expr.Any {
 	})
 }
 
-func isUDP() []expr.Any {
-	return []expr.Any{
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1},
-		&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
-	}
-}
+func isUDPOverIPv4() []expr.Any { return slices.Concat(hasByte(9, unix.IPPROTO_UDP), hasByte(0, 0x45)) }

@@ -24,7 +24,7 @@ var errNoKernel = errors.New("the kernel does not enforce the gate")
 
 // Config configures one incarnation's gate.
 type Config struct {
-	// Interface, if set, is covered even while it has no address. Every interface with an IPv4 address is.
+	// Interface, if set, is covered even while it has no address. Every interface with an IPv4 or a global IPv6 address is.
 	Interface string
 	// Until, if set, is where an Extender in another process leaves the deadline, as a clock.Boot.
 	Until *atomic.Int64

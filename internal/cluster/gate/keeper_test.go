@@ -335,7 +335,7 @@ func TestRulesThatAreTakenAwayComeBack(t *testing.T) {
 		"every table": (*nftables.Conn).FlushRuleset,
 		"the rules":   func(c *nftables.Conn) { c.FlushTable(table) },
 		"a hook":      func(c *nftables.Conn) { c.FlushChain(&nftables.Chain{Table: table, Name: link{name: "lo"}.chain()}) },
-		"the guards":  func(c *nftables.Conn) { c.FlushSet(newRuleset().addresses) },
+		"the guards":  func(c *nftables.Conn) { c.FlushSet(newRuleset().v4.addresses) },
 	} {
 		firewall := &nftables.Conn{}
 		flush(firewall)

@@ -69,7 +69,7 @@ func newKernel(mark uint32, extra string) *kernel {
 	return &kernel{ruleset: newRuleset(), mark: markBytes(mark), extra: extra, guarded: map[netip.Addr][]byte{}}
 }
 
-// egressLinks lists the interfaces by which an IPv4 packet may leave.
+// egressLinks lists the interfaces by which a packet for an end may leave.
 func egressLinks(extra string) ([]link, error) {
 	interfaces, err := net.Interfaces()
 	if err != nil {
@@ -81,16 +81,16 @@ func egressLinks(extra string) ([]link, error) {
 		if err != nil {
 			return nil, err
 		}
-		if candidate.Name == extra || candidate.Flags&net.FlagLoopback != 0 || slices.ContainsFunc(addresses, isIPv4) {
+		if candidate.Name == extra || candidate.Flags&net.FlagLoopback != 0 || slices.ContainsFunc(addresses, isRouted) {
 			links = append(links, link{candidate.Name, candidate.Index})
 		}
 	}
 	return links, nil
 }
 
-func isIPv4(address net.Addr) bool {
+func isRouted(address net.Addr) bool {
 	network, ok := address.(*net.IPNet)
-	return ok && network.IP.To4() != nil
+	return ok && (network.IP.To4() != nil || network.IP.IsGlobalUnicast())
 }
 
 // cover makes the table again if the interfaces have changed or it has lost something, and reports the latter.
@@ -105,7 +105,7 @@ func (k *kernel) cover(links []link) (mended bool, err error) {
 // intact reports whether the chains have rules, and the addresses their guards.
 func (k *kernel) intact() bool {
 	return k.commit(func() error {
-		chains := []*nftables.Chain{k.acks.chain, {Table: k.table, Name: gateChain}}
+		chains := []*nftables.Chain{k.v4.acks.chain, k.v6.acks.chain, {Table: k.table, Name: gateChain}}
 		for _, l := range k.links {
 			chains = append(chains, &nftables.Chain{Table: k.table, Name: l.chain()})
 		}
@@ -114,7 +114,9 @@ func (k *kernel) intact() bool {
 				return cmp.Or[error](err, unix.ENOENT)
 			}
 		}
-		elements, err := k.conn.GetSetElements(k.addresses)
+		elements, err := k.conn.GetSetElements(k.v4.addresses)
+		more, moreErr := k.conn.GetSetElements(k.v6.addresses)
+		elements, err = append(elements, more...), errors.Join(err, moreErr)
 		for ip := range k.guarded {
 			if !hasAddress(elements, ip) {
 				return cmp.Or[error](err, unix.ENOENT)
@@ -137,7 +139,7 @@ func (k *kernel) reinstall() error {
 	err = k.commit(func() error {
 		err := k.install(k.conn, links)
 		for ip, mark := range k.guarded {
-			err = errors.Join(err, k.replace(k.addresses, nftables.SetElement{Key: ip.AsSlice(), Val: mark}))
+			err = errors.Join(err, k.replace(k.familyOf(ip).addresses, nftables.SetElement{Key: ip.AsSlice(), Val: mark}))
 		}
 		return err
 	})
@@ -196,7 +198,7 @@ func (k *kernel) guard(ip netip.Addr, mark []byte) error {
 	delete(k.guarded, ip) // Until it is set, making the table again must not put back an older mark.
 	defer func() { k.guarded[ip] = mark }()
 	return k.change(func() error {
-		return errors.Join(k.forget(ip), k.conn.SetAddElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice(), Val: mark}}))
+		return errors.Join(k.forget(ip), k.conn.SetAddElements(k.familyOf(ip).addresses, []nftables.SetElement{{Key: ip.AsSlice(), Val: mark}}))
 	})
 }
 
@@ -207,11 +209,11 @@ func (k *kernel) unguard(ip netip.Addr) error {
 
 // forget looks before it deletes: the entry may have another mark, and then cannot be added first as replace does.
 func (k *kernel) forget(ip netip.Addr) error {
-	elements, err := k.conn.GetSetElements(k.addresses)
+	elements, err := k.conn.GetSetElements(k.familyOf(ip).addresses)
 	if err != nil || !hasAddress(elements, ip) {
 		return err
 	}
-	return k.conn.SetDeleteElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice()}})
+	return k.conn.SetDeleteElements(k.familyOf(ip).addresses, []nftables.SetElement{{Key: ip.AsSlice()}})
 }
 
 // replace starts the elements' timeouts again, which adding alone does only since Linux 6.12.

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,11 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// All nodes in a network namespace share one table, and that of connections.go. Its rules never change:
+// All nodes in a network namespace share one table, and those of connections.go. Its rules never change, and those
+// that read an IP header are there for each family:
 //
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           drop audio whose stamp is not @fresh (freshness.go)
-//	                      for UDP, which is nearly every packet, the rule on @slots below
+//	                      for UDP over IPv4, which is nearly every packet, the rule on @slots below
 //	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN, unless it is in @resetting
 //	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
@@ -49,10 +51,9 @@ const (
 
 // ruleset names the table's parts. The library writes to them, so each connection has its own.
 type ruleset struct {
-	table                            *nftables.Table
-	slots, leased, barred, addresses *nftables.Set
-	resetting, fresh                 *nftables.Set
-	acks                             ackRules
+	table                        *nftables.Table
+	slots, leased, barred, fresh *nftables.Set
+	v4, v6                       family
 }
 
 func newRuleset() ruleset {
@@ -61,22 +62,20 @@ func newRuleset() ruleset {
 		return &nftables.Set{Table: table, Name: name, HasTimeout: true, KeyType: nftables.TypeMark, KeyByteOrder: binaryutil.NativeEndian}
 	}
 	return ruleset{
-		table: table, acks: newACKRules(table.Name), fresh: newFreshSet(table),
-		resetting: &nftables.Set{Table: table, Name: "resetting", HasTimeout: true, KeyType: nftables.TypeIPAddr},
+		table: table, fresh: newFreshSet(table), v4: newFamily(table, ipv4), v6: newFamily(table, ipv6),
 		slots: &nftables.Set{
 			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
 			KeyType: nftables.MustConcatSetType(nftables.TypeMark, nftables.TypeTimeDate),
 		},
-		leased:    marks("leased"),
-		barred:    marks("barred"),
-		addresses: &nftables.Set{Table: table, Name: "addresses", IsMap: true, KeyType: nftables.TypeIPAddr, DataType: nftables.TypeMark},
+		leased: marks("leased"),
+		barred: marks("barred"),
 	}
 }
 
 // install queues everything that makes the table. It leaves the elements of other nodes as they are.
 func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	conn.AddTable(r.table)
-	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.addresses, r.resetting} {
+	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.v4.addresses, r.v4.resetting, r.v6.addresses, r.v6.resetting} {
 		if err := conn.AddSet(set, nil); err != nil {
 			return err
 		}
@@ -86,12 +85,12 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	}
 	gate := fill(conn, &nftables.Chain{Table: r.table, Name: gateChain},
 		r.dropStaleAudio(),
-		append(isUDP(), r.acceptLeased()...),
-		r.dropSocketlessResets(),
-		r.markBySource(unix.ETH_P_IP, 12),
-		r.markBySource(unix.ETH_P_ARP, 14),
+		append(isUDPOverIPv4(), r.acceptLeased()...),
+		r.v4.dropSocketlessResets(), r.v6.dropSocketlessResets(),
+		r.v4.markBySource(ipv4.etherType, ipv4.sourceAt), r.v6.markBySource(ipv6.etherType, ipv6.sourceAt),
+		r.v4.markBySource(unix.ETH_P_ARP, 14),
 		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
-		dropBareACKs(), dropResets(),
+		ipv4.dropBareACKs(), ipv6.dropBareACKs(), dropResets(),
 		r.acceptLeased(),
 		[]expr.Any{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}},
 	)
@@ -101,7 +100,7 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 			Hooknum: nftables.ChainHookEgress, Priority: nftables.ChainPriorityRaw,
 		}, []expr.Any{&expr.Verdict{Kind: expr.VerdictJump, Chain: gate.Name}})
 	}
-	return r.acks.install(conn)
+	return errors.Join(r.v4.acks.install(conn), r.v6.acks.install(conn))
 }
 
 func fill(conn *nftables.Conn, chain *nftables.Chain, rules ...[]expr.Any) *nftables.Chain {
@@ -128,12 +127,11 @@ func (r ruleset) acceptLeased() []expr.Any {
 }
 
 // markBySource gives a packet that the kernel made the mark of the incarnation that holds its source address.
-func (r ruleset) markBySource(protocol uint16, offset uint32) []expr.Any {
-	return slices.Concat(notOurs(), []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: register},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: binary.BigEndian.AppendUint16(nil, protocol)},
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
-		&expr.Lookup{SourceRegister: register, DestRegister: register, IsDestRegSet: true, SetName: r.addresses.Name, SetID: r.addresses.ID},
+// That covers neighbour discovery too, since Linux advertises an address from the address itself.
+func (f family) markBySource(etherType uint16, offset uint32) []expr.Any {
+	return slices.Concat(notOurs(), hasEtherType(etherType), []expr.Any{
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: f.address.Bytes},
+		&expr.Lookup{SourceRegister: register, DestRegister: register, IsDestRegSet: true, SetName: f.addresses.Name, SetID: f.addresses.ID},
 		&expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: register},
 	})
 }

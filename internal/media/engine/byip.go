@@ -3,14 +3,16 @@ package engine
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 	"math/bits"
 	"net/netip"
 )
 
-// ByIP is a map from IPv4 addresses that never changes. A packet needs half a dozen look-ups, and one here takes
+// ByIP is a map from IP addresses that never changes. A packet needs half a dozen look-ups, and one for IPv4 takes
 // a few instructions. The zero ByIP is empty.
 type ByIP[T any] struct {
 	slots []ipSlot[T] // A power of two, at most a quarter used. A collision takes the next free one.
+	ipv6  map[netip.Addr]*T
 }
 
 type ipSlot[T any] struct {
@@ -18,12 +20,14 @@ type ipSlot[T any] struct {
 	value *T
 }
 
-// NewByIP leaves out other addresses than IPv4 ones. No value may be nil.
+// NewByIP leaves out an unset address. No value may be nil.
 func NewByIP[T any](from map[netip.Addr]*T) ByIP[T] {
-	m := ByIP[T]{make([]ipSlot[T], 4<<bits.Len(uint(len(from))))}
+	m := ByIP[T]{make([]ipSlot[T], 4<<bits.Len(uint(len(from)))), map[netip.Addr]*T{}}
 	for ip, value := range from {
 		if ip.Is4() {
 			*m.find(Word(ip)) = ipSlot[T]{Word(ip), value}
+		} else if ip.Is6() {
+			m.ipv6[ip] = value
 		}
 	}
 	return m
@@ -32,7 +36,7 @@ func NewByIP[T any](from map[netip.Addr]*T) ByIP[T] {
 // Get returns nil for an address without a value.
 func (m ByIP[T]) Get(ip netip.Addr) *T {
 	if len(m.slots) == 0 || !ip.Is4() {
-		return nil
+		return m.ipv6[ip]
 	}
 	return m.find(Word(ip)).value
 }
@@ -56,6 +60,7 @@ func (m ByIP[T]) All() iter.Seq2[netip.Addr, *T] {
 				return
 			}
 		}
+		maps.All(m.ipv6)(yield)
 	}
 }
 

@@ -6,17 +6,27 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/inet"
 )
 
 // The calls here never block, so they skip the Go scheduler's bookkeeping, and they allocate nothing.
 
-// sockaddr returns an IPv4 address in the kernel's form.
-func sockaddr(at netip.AddrPort) unix.RawSockaddrInet4 {
-	return unix.RawSockaddrInet4{Family: unix.AF_INET, Port: NetworkOrder(at.Port()), Addr: at.Addr().As4()}
+// sockaddr returns an address in the kernel's form. That of IPv4 takes the first part of it.
+func sockaddr(at netip.AddrPort) (raw unix.RawSockaddrInet6) {
+	if raw.Port = NetworkOrder(at.Port()); at.Addr().Is4() {
+		raw.Family, (*unix.RawSockaddrInet4)(unsafe.Pointer(&raw)).Addr = unix.AF_INET, at.Addr().As4()
+	} else {
+		raw.Family, raw.Addr = unix.AF_INET6, at.Addr().As16()
+	}
+	return raw
 }
 
-func addrPort(raw *unix.RawSockaddrInet4) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4(raw.Addr), NetworkOrder(raw.Port))
+func addrPort(raw *unix.RawSockaddrInet6) netip.AddrPort {
+	if raw.Family == unix.AF_INET6 {
+		return netip.AddrPortFrom(netip.AddrFrom16(raw.Addr), NetworkOrder(raw.Port))
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(raw)).Addr), NetworkOrder(raw.Port))
 }
 
 // NetworkOrder converts between the machine's byte order and the network's, either way.
@@ -36,7 +46,7 @@ type message struct {
 type Inbox struct {
 	messages [BatchSize]message
 	vectors  [BatchSize]unix.Iovec
-	sources  [BatchSize]unix.RawSockaddrInet4
+	sources  [BatchSize]unix.RawSockaddrInet6
 	buffers  [BatchSize][MaxPayload]byte
 }
 
@@ -45,13 +55,16 @@ func (in *Inbox) Read(fd, first, count int) int {
 	if in.vectors[0].Base == nil {
 		for i := range in.messages {
 			in.vectors[i] = unix.Iovec{Base: &in.buffers[i][0], Len: MaxPayload}
-			in.messages[i].header = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&in.sources[i])), Namelen: unix.SizeofSockaddrInet4, Iov: &in.vectors[i], Iovlen: 1}
+			in.messages[i].header = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&in.sources[i])), Namelen: unix.SizeofSockaddrInet6, Iov: &in.vectors[i], Iovlen: 1}
 		}
 	}
 	slots := in.messages[first : first+count]
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&slots[0])), uintptr(count), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		return 0
+	}
+	for i := range n {
+		slots[i].header.Namelen = unix.SizeofSockaddrInet6 // The kernel has cut it to fit.
 	}
 	return int(n)
 }
@@ -69,7 +82,7 @@ func (in *Inbox) Datagram(slot int) (data []byte, from netip.AddrPort) {
 func SendTo(fd int, data []byte, to netip.AddrPort) {
 	raw := sockaddr(to)
 	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
-		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&raw)), unix.SizeofSockaddrInet4)
+		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&raw)), unix.SizeofSockaddrInet6)
 	if errno != 0 {
 		Unsent.Inc()
 	}
@@ -103,9 +116,9 @@ func Socket(domain, kind, protocol int, mark func(fd uintptr) error, options ...
 	return fd, nil
 }
 
-// Bind binds an IPv4 socket.
+// Bind binds a socket.
 func Bind(fd int, at netip.AddrPort) error {
-	return unix.Bind(fd, &unix.SockaddrInet4{Addr: at.Addr().As4(), Port: int(at.Port())})
+	return unix.Bind(fd, inet.Sockaddr(at))
 }
 
 // Enlarge gives a socket that many calls share room for some tens of milliseconds of their audio, or as

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 )
 
-// Table maps IPv4 addresses and ports to values. Get takes no lock and may run beside anything;
+// Table maps IP addresses and ports to values. Get takes no lock and may run beside anything;
 // the other methods need the caller's lock. The zero Table is empty.
 type Table[T any] struct {
 	addresses atomic.Pointer[ByIP[pages[T]]]

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/sip/recent"
 )
 
@@ -67,10 +68,10 @@ func (t *throttle) key(s scope, a attempt) uint64 {
 		key.caller = a.caller
 	}
 	if s.ip {
-		key.ip = a.source.Addr()
+		key.ip = inet.Source(a.source.Addr())
 	}
 	if s.port {
-		key.port = a.source.Port()
+		key.ip, key.port = a.source.Addr(), a.source.Port()
 	}
 	return maphash.Comparable(t.seed, key)
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/inet"
 )
 
 // The kernel's values, from nf_conntrack_common.h and nf_conntrack_tcp.h.
@@ -28,7 +30,7 @@ var tracker = sync.OnceValue(func() int {
 // A kernel that refuses has no such firewall, or no room for any connection.
 func Track(local, remote netip.AddrPort) {
 	request := nl.NewNetlinkRequest(unix.NFNL_SUBSYS_CTNETLINK<<8|nl.IPCTNL_MSG_CT_NEW, unix.NLM_F_CREATE)
-	request.AddData(&nl.Nfgenmsg{NfgenFamily: unix.AF_INET})
+	request.AddData(&nl.Nfgenmsg{NfgenFamily: uint8(inet.Family(local.Addr().Unmap()))})
 	request.AddData(tuple(nl.CTA_TUPLE_ORIG, remote, local))
 	request.AddData(tuple(nl.CTA_TUPLE_REPLY, local, remote))
 	request.AddData(nl.NewRtAttr(nl.CTA_STATUS, binary.BigEndian.AppendUint32(nil, seenReply|assured|confirmed)))
@@ -46,8 +48,12 @@ func Track(local, remote netip.AddrPort) {
 func tuple(kind int, from, to netip.AddrPort) *nl.RtAttr {
 	whole := nl.NewRtAttr(unix.NLA_F_NESTED|kind, nil)
 	hosts := whole.AddRtAttr(unix.NLA_F_NESTED|nl.CTA_TUPLE_IP, nil)
-	hosts.AddRtAttr(nl.CTA_IP_V4_SRC, from.Addr().Unmap().AsSlice())
-	hosts.AddRtAttr(nl.CTA_IP_V4_DST, to.Addr().Unmap().AsSlice())
+	source, destination := nl.CTA_IP_V4_SRC, nl.CTA_IP_V4_DST
+	if from.Addr().Unmap().Is6() {
+		source, destination = nl.CTA_IP_V6_SRC, nl.CTA_IP_V6_DST
+	}
+	hosts.AddRtAttr(source, from.Addr().Unmap().AsSlice())
+	hosts.AddRtAttr(destination, to.Addr().Unmap().AsSlice())
 	ports := whole.AddRtAttr(unix.NLA_F_NESTED|nl.CTA_TUPLE_PROTO, nil)
 	ports.AddRtAttr(nl.CTA_PROTO_NUM, []byte{unix.IPPROTO_TCP})
 	ports.AddRtAttr(nl.CTA_PROTO_SRC_PORT, binary.BigEndian.AppendUint16(nil, from.Port()))

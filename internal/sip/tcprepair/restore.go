@@ -46,7 +46,7 @@ func Restore(ctx context.Context, dialer net.Dialer, state State) (*net.TCPConn,
 		}
 		return rawconn.Control(raw, state.prepare)
 	}
-	conn, err := dialer.DialTCP(ctx, "tcp4", state.Local, state.Remote)
+	conn, err := dialer.DialTCP(ctx, "tcp", state.Local, state.Remote)
 	if err != nil {
 		return nil, err
 	}

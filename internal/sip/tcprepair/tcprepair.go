@@ -118,7 +118,7 @@ func CountAsSent(fd int) error {
 // listener that includes segments of connections which it does not know, and would otherwise reset.
 // It works by asking for a signature whose key nobody has (RFC 2385). The peer may drop what is sent from then on.
 func Deafen(fd int) error {
-	signature := anyPeer()
+	signature := anyPeer(fd)
 	signature.Keylen = uint16(copy(signature.Key[:], rand.Text()))
 	return unix.SetsockoptTCPMD5Sig(fd, unix.IPPROTO_TCP, unix.TCP_MD5SIG_EXT, signature)
 }
@@ -135,11 +135,12 @@ func Prepare() (release func()) {
 
 // Hear undoes Deafen.
 func Hear(fd int) error {
-	return unix.SetsockoptTCPMD5Sig(fd, unix.IPPROTO_TCP, unix.TCP_MD5SIG_EXT, anyPeer())
+	return unix.SetsockoptTCPMD5Sig(fd, unix.IPPROTO_TCP, unix.TCP_MD5SIG_EXT, anyPeer(fd))
 }
 
-func anyPeer() *unix.TCPMD5Sig {
-	return &unix.TCPMD5Sig{Addr: unix.SockaddrStorage{Family: unix.AF_INET}, Flags: unix.TCP_MD5SIG_FLAG_PREFIX}
+func anyPeer(fd int) *unix.TCPMD5Sig {
+	family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN) // The next call fails too.
+	return &unix.TCPMD5Sig{Addr: unix.SockaddrStorage{Family: uint16(family)}, Flags: unix.TCP_MD5SIG_FLAG_PREFIX}
 }
 
 // Silence makes the socket's close send nothing.

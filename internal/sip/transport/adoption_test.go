@@ -488,7 +488,7 @@ func (r *crashRig) dialCarrier() *crashPhone {
 }
 
 func (r *crashRig) listenAsCarrier() net.Listener {
-	listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(netip.AddrPortFrom(nearEnd, carrierPort)))
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(nearEnd, carrierPort)))
 	nettest.Must(r.t, err)
 	nettest.Must(r.t, listener.SetDeadline(time.Now().Add(patience)))
 	return listener

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
+
+	"stayline/internal/base/inet"
 )
 
 var backlogSeed = maphash.MakeSeed()
@@ -29,5 +31,5 @@ func (b *Backlog) Enter(source netip.Addr, share int) bool {
 func (b *Backlog) Leave(source netip.Addr) { b.count(source).Add(-1) }
 
 func (b *Backlog) count(source netip.Addr) *atomic.Int32 {
-	return &b.waiting[maphash.Comparable(backlogSeed, source)%uint64(len(b.waiting))]
+	return &b.waiting[maphash.Comparable(backlogSeed, inet.Source(source))%uint64(len(b.waiting))]
 }

@@ -44,6 +44,7 @@ func setHushed(fd int, hushed bool) {
 		ttl = gate.NoBareACKs
 	}
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, ttl)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, ttl) // An IPv4 socket refuses it.
 }
 
 func newHush(raw syscall.RawConn) *hush {

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/subtle"
 	"encoding/binary"
 	"net/netip"
 	"strings"
@@ -43,12 +44,14 @@ func answerKeepAlive(data []byte, from netip.AddrPort) (answer []byte, is bool) 
 	if be.Uint16(data) != stunBindingRequest {
 		return nil, true
 	}
-	const attribute, ipv4 = 8, 1
+	address := from.Addr().AsSlice()
+	subtle.XORBytes(address, address, data[4:stunHeader]) // With the cookie, and for IPv6 the transaction's id too.
+	attribute, family := uint16(4+len(address)), uint16(1+len(address)/16)
 	answer = be.AppendUint16(be.AppendUint16(nil, stunBindingSuccess), 4+attribute)
 	answer = append(answer, data[4:stunHeader]...)
 	answer = be.AppendUint16(be.AppendUint16(answer, stunXORMapped), attribute)
-	answer = be.AppendUint16(be.AppendUint16(answer, ipv4), from.Port()^(stunCookie>>16))
-	return be.AppendUint32(answer, be.Uint32(from.Addr().AsSlice())^stunCookie), true
+	answer = be.AppendUint16(be.AppendUint16(answer, family), from.Port()^(stunCookie>>16))
+	return append(answer, address...), true
 }
 
 const (

@@ -2,13 +2,18 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
+	"hash/maphash"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/base/queue"
 	"stayline/internal/base/rawconn"
+	"stayline/internal/sip/recent"
 )
 
 // maxOutgoing holds the re-INVITEs of a whole provider's calls. Past it, new datagrams are dropped.
@@ -19,6 +24,8 @@ const maxOutgoing = 1 << 16
 type outbox struct {
 	waiting *queue.Queue[datagram]
 	sending sync.Mutex // Held from taking a batch until it has left.
+	// whole says of each recent large message over IPv6 whether its last copy went unfragmented. It is under sending.
+	whole *recent.Map[uint64, bool]
 }
 
 type datagram struct {
@@ -27,11 +34,13 @@ type datagram struct {
 	data []byte
 }
 
-func newOutbox() *outbox { return &outbox{waiting: queue.New[datagram]()} }
+func newOutbox() *outbox {
+	return &outbox{waiting: queue.New[datagram](), whole: recent.New[uint64, bool](maxOutgoing)}
+}
 
 func (s *site) sendDatagram(to netip.AddrPort, data []byte) {
 	switch {
-	case !to.Addr().Is4():
+	case !to.IsValid() || !inet.SameFamily(to.Addr(), s.local.Addr()):
 		unsent.WithLabelValues("address").Inc()
 	case !s.open():
 		unsent.WithLabelValues("gate").Inc()
@@ -56,20 +65,44 @@ func (o *outbox) flush() {
 	o.sending.Lock()
 	defer o.sending.Unlock()
 	for _, d := range o.waiting.Take(nil) {
-		d.send()
+		d.send(o.fragments(d))
 	}
 }
 
+// fragments reports whether a datagram goes in pieces that fit every path. No router fragments IPv6, and some networks
+// drop the ICMP that asks us to, while others drop fragments. So a large message's copies go both ways in turn.
+func (o *outbox) fragments(d datagram) bool {
+	const headers = 48
+	if !d.to.Addr().Is6() || len(d.data) <= inet.LeastMTU-headers {
+		return false
+	}
+	key := maphash.Bytes(backlogSeed, d.data)
+	wentWhole, _ := o.whole.Get(key)
+	o.whole.Put(key, !wentWhole)
+	return wentWhole
+}
+
 // send asks the gate again, since the lease may have ended while the datagram waited.
-func (d datagram) send() {
+func (d datagram) send(fragmented bool) {
 	err := rawconn.Control(d.from.raw, func(fd int) error {
 		if !d.from.open() {
 			unsent.WithLabelValues("gate").Inc()
 			return nil
 		}
-		return unix.Sendto(fd, d.data, unix.MSG_DONTWAIT, &unix.SockaddrInet4{Addr: d.to.Addr().As4(), Port: int(d.to.Port())})
+		if fragmented && d.sendFragments() {
+			return nil
+		}
+		return unix.Sendto(fd, d.data, unix.MSG_DONTWAIT, inet.Sockaddr(d.to))
 	})
 	if err != nil {
 		unsent.WithLabelValues("socket").Inc()
 	}
+}
+
+// sendFragments reports whether it could. No option makes the kernel fragment what fits the interface.
+func (d datagram) sendFragments() bool {
+	local := d.from.local
+	udp, _ := binary.Append(nil, binary.BigEndian, [4]uint16{local.Port(), d.to.Port(), uint16(8 + len(d.data))})
+	packet := inet.Header{From: local.Addr(), To: d.to.Addr(), Protocol: unix.IPPROTO_UDP, HopLimit: hopLimit}.Packet(append(udp, d.data...))
+	return !slices.ContainsFunc(inet.Fragments(packet), func(fragment []byte) bool { return !d.from.t.resets.send(d.to.Addr(), fragment) })
 }

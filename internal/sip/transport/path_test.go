@@ -3,7 +3,6 @@ package transport
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -19,7 +18,7 @@ import (
 
 // A path swaps each packet's addresses, which leaves its checksums right. So a phone dials farEnd and reaches
 // the server at nearEnd, in the same kernel.
-var nearEnd, farEnd = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+var nearEnd, farEnd = pathEnds()
 
 const carrierPort = 15070
 
@@ -50,9 +49,14 @@ func newPath(t *testing.T) *path {
 	if err := netlink.LinkAdd(tun); err != nil {
 		nettest.Lacks(t, "no TUN device: %v", err)
 	}
-	nettest.Must(t, netlink.AddrAdd(tun, &netlink.Addr{IPNet: netlink.NewIPNet(nearEnd.AsSlice()), Peer: netlink.NewIPNet(farEnd.AsSlice())}))
+	nettest.Must(t, netlink.AddrAdd(tun, &netlink.Addr{IPNet: netlink.NewIPNet(nearEnd.AsSlice()), Peer: netlink.NewIPNet(farEnd.AsSlice()), Flags: unix.IFA_F_NODAD}))
 	nettest.Must(t, netlink.LinkSetTxQLen(tun, 10000))
 	nettest.Must(t, netlink.LinkSetUp(tun))
+	nettest.Must(t, netlink.RouteReplace(&netlink.Route{LinkIndex: tun.Index, Dst: netlink.NewIPNet(farEnd.AsSlice())}))
+	eventually(t, "the address is local", func() bool { // IPv6 makes it so in the background.
+		own, _ := netlink.RouteGet(nearEnd.AsSlice())
+		return len(own) > 0 && own[0].Type == unix.RTN_LOCAL
+	})
 	p := &path{t: t, device: tun.Fds[0], loses: map[uint16]func(segment) bool{}, captured: map[uint16]map[uint32]byte{}}
 	go p.forward()
 	t.Cleanup(func() { p.setDown(true) })
@@ -67,14 +71,18 @@ func (p *path) forward() {
 			return
 		}
 		packet, be := slices.Clone(buffer[:n]), binary.BigEndian
-		if packet[0] == 0x45 && packet[9] == unix.IPPROTO_ICMP && !p.losesICMP.Load() {
-			swapAddresses(packet[28:]) // Of the segment that it quotes.
+		protocol, size := packet[9], 20
+		if packet[0] != 0x45 {
+			protocol, size = packet[6], 40
+		}
+		if unreachable := protocol == unix.IPPROTO_ICMP || protocol == unix.IPPROTO_ICMPV6 && packet[size] == 1; unreachable && !p.losesICMP.Load() {
+			swapAddresses(packet[size+8:]) // Of the segment that it quotes.
 			p.deliver(packet)
 		}
-		if packet[0] != 0x45 || packet[9] != unix.IPPROTO_TCP {
+		if protocol != unix.IPPROTO_TCP {
 			continue
 		}
-		tcp := packet[20:]
+		tcp := packet[size:]
 		s := segment{port: be.Uint16(tcp), syn: tcp[13]&2 != 0, offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
 		if to := be.Uint16(tcp[2:]); s.port == sipPort || s.port == tlsPort || s.port == wssPort || to == carrierPort {
 			s.port, s.toPhone = to, true
@@ -90,7 +98,13 @@ func (p *path) deliver(packet []byte) {
 	time.AfterFunc(rand.N(2*time.Millisecond), func() { _, _ = p.device.Write(packet) })
 }
 
-func swapAddresses(packet []byte) { copy(packet[12:], slices.Concat(packet[16:20], packet[12:16])) }
+func swapAddresses(packet []byte) {
+	both := packet[12:20]
+	if nearEnd.Is6() {
+		both = packet[8:40]
+	}
+	copy(both, slices.Concat(both[len(both)/2:], both[:len(both)/2]))
+}
 
 // passes also checks that no offset of a stream ever has two values. A TLS record's number follows from its
 // place in the stream, so none then protects two texts.

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/inet"
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
 )
@@ -49,9 +49,10 @@ type reset struct {
 }
 
 type resets struct {
-	t      *Transport
-	socket int // -1 without CAP_NET_RAW, and once it is closed.
-	// sending is held alone to close the socket.
+	t *Transport
+	// sockets has a raw one for each address family. It is empty without CAP_NET_RAW, and once they are closed.
+	sockets map[int]int
+	// sending is held alone to close them.
 	sending sync.RWMutex
 
 	mu sync.Mutex
@@ -61,17 +62,22 @@ type resets struct {
 }
 
 func newResets(t *Transport) (*resets, error) {
-	r := &resets{t: t, socket: -1, known: map[sip.Flow]*reset{}, urgent: map[sip.Flow]*reset{}}
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
-	if err != nil {
-		t.cfg.Log.Warn("without CAP_NET_RAW, phones on TCP and TLS must notice a takeover by themselves", "error", err)
-		return r, nil
+	r := &resets{t: t, sockets: map[int]int{}, known: map[sip.Flow]*reset{}, urgent: map[sip.Flow]*reset{}}
+	for _, family := range []int{unix.AF_INET, unix.AF_INET6} {
+		fd, err := unix.Socket(family, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+		if err != nil {
+			if !errors.Is(err, unix.EAFNOSUPPORT) {
+				t.cfg.Log.Warn("without CAP_NET_RAW, phones on TCP and TLS must notice a takeover by themselves", "error", err)
+			}
+			break
+		}
+		r.sockets[family] = fd
+		if err := t.cfg.Gate.Mark(uintptr(fd)); err != nil {
+			r.close()
+			return nil, fmt.Errorf("marking the raw socket: %w", err)
+		}
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
 	}
-	if err := t.cfg.Gate.Mark(uintptr(fd)); err != nil {
-		return nil, errors.Join(fmt.Errorf("marking the raw socket: %w", err), unix.Close(fd))
-	}
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
-	r.socket = fd
 	return r, nil
 }
 
@@ -122,12 +128,16 @@ func (r *resets) run(ctx context.Context) {
 			}
 		}
 	}
+	r.close()
+}
+
+func (r *resets) close() {
 	r.sending.Lock()
 	defer r.sending.Unlock()
-	if r.socket >= 0 {
-		_ = unix.Close(r.socket)
-		r.socket = -1
+	for _, fd := range r.sockets {
+		_ = unix.Close(fd)
 	}
+	clear(r.sockets)
 }
 
 // due returns the tries to make now, and counts them as made.
@@ -172,7 +182,7 @@ func (r *resets) due(now time.Time) (due []reset) {
 // mid-connection with an ACK (RFC 5961 §4.2), so that one works when the numbers are stale or unknown.
 func (r *resets) provoke(flow sip.Flow, at sip.Sequence) {
 	s := r.t.siteOf(flow)
-	if r.socket < 0 || s == nil || s.connects(flow) {
+	if len(r.sockets) == 0 || s == nil || s.connects(flow) {
 		return
 	}
 	provoked.Inc()
@@ -184,50 +194,22 @@ func (r *resets) provoke(flow sip.Flow, at sip.Sequence) {
 	}
 }
 
-// send leaves a failure to the next try.
-func (r *resets) send(to netip.Addr, packet []byte) {
+// send reports whether the kernel took an IP packet.
+func (r *resets) send(to netip.Addr, packet []byte) bool {
 	r.sending.RLock()
 	defer r.sending.RUnlock()
-	if r.socket >= 0 {
-		_ = unix.Sendto(r.socket, packet, 0, &unix.SockaddrInet4{Addr: to.As4()})
-	}
+	fd, open := r.sockets[inet.Family(to)]
+	return open && unix.Sendto(fd, packet, 0, inet.Sockaddr(netip.AddrPortFrom(to, 0))) == nil
 }
 
-// headerSize is that of IP and of TCP alike.
-const headerSize = 20
+const hopLimit = 64
 
-// straySegment returns an IPv4 packet with an empty TCP segment.
+// straySegment returns an IP packet with an empty TCP segment.
 func straySegment(flow sip.Flow, at sip.Sequence, flags uint16) []byte {
-	const (
-		offset     = headerSize / 4 << 12
-		window     = 0xffff
-		checksumAt = headerSize + 16
-	)
+	const offset, window = 5 << 12, 0xffff
 	be := binary.BigEndian
-	packet := ipHeader(flow.Local.Addr(), flow.Remote.Addr(), unix.IPPROTO_TCP, headerSize)
-	packet = be.AppendUint16(be.AppendUint16(packet, flow.Local.Port()), flow.Remote.Port())
-	packet = be.AppendUint32(be.AppendUint32(packet, at.Send-behind), at.Receive)
-	packet = be.AppendUint32(be.AppendUint16(be.AppendUint16(packet, offset|flags), window), 0)
-	// The checksum covers both addresses, the protocol, the length and the segment (RFC 9293 §3.1).
-	be.PutUint16(packet[checksumAt:], checksum(unix.IPPROTO_TCP+headerSize, packet[headerSize-8:]))
-	return packet
-}
-
-// ipHeader is for a payload of under 236 bytes.
-func ipHeader(from, to netip.Addr, protocol byte, size int) []byte {
-	const ttl, checksumAt = 64, 10
-	header := slices.Concat([]byte{0x40 | headerSize/4, 0, 0, byte(headerSize + size), 0, 0, 0, 0, ttl, protocol, 0, 0}, from.AsSlice(), to.AsSlice())
-	binary.BigEndian.PutUint16(header[checksumAt:], checksum(0, header))
-	return header
-}
-
-// checksum is the Internet's (RFC 1071), of a sum so far and an even number of bytes.
-func checksum(sum uint32, data []byte) uint16 {
-	for word := range slices.Chunk(data, 2) {
-		sum += uint32(binary.BigEndian.Uint16(word))
-	}
-	for sum > 0xffff {
-		sum = sum>>16 + sum&0xffff
-	}
-	return ^uint16(sum)
+	segment := be.AppendUint16(be.AppendUint16(nil, flow.Local.Port()), flow.Remote.Port())
+	segment = be.AppendUint32(be.AppendUint32(segment, at.Send-behind), at.Receive)
+	segment = be.AppendUint32(be.AppendUint16(be.AppendUint16(segment, offset|flags), window), 0)
+	return inet.Header{From: flow.Local.Addr(), To: flow.Remote.Addr(), Protocol: unix.IPPROTO_TCP, HopLimit: hopLimit}.Packet(segment)
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -69,7 +70,7 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, planned: address.Planned, since: clock.Now(), opened: time.Now(),
 		claims: claims{asked: map[ident.CallID]span{}}, streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
-	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp4", s.local.String())
+	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp", s.local.String())
 	if err != nil {
 		return nil, fmt.Errorf("SIP: %w", err)
 	}
@@ -105,7 +106,7 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 // control prepares every socket before it is bound. Accepted connections inherit their listener's mark.
 func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
 	return rawconn.Control(raw, func(fd int) error {
-		if network == "udp4" {
+		if strings.HasPrefix(network, "udp") {
 			// Without CAP_NET_ADMIN the kernel caps the size at its own limit.
 			for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
 				_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, socketBuffer)
@@ -245,7 +246,7 @@ func (s *site) bind(local netip.AddrPort) (*net.TCPListener, error) {
 		return s.t.control(network, address, raw)
 	}}
 	config.SetMultipathTCP(false) // An MPTCP socket does not show its sequence numbers.
-	bound, err := config.Listen(s.ctx, "tcp4", local.String())
+	bound, err := config.Listen(s.ctx, "tcp", local.String())
 	if err != nil {
 		return nil, err
 	}

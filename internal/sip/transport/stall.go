@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -9,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/inet"
+	"stayline/internal/sip"
 	"stayline/internal/sip/connection"
 )
 
@@ -66,12 +67,12 @@ func hasten(c *stream) {
 	}
 }
 
-// unreachable returns an IPv4 packet which says that the peer's segment at an offset did not reach its host (RFC 792).
+// unreachable returns an IP packet which says that the peer's segment at an offset found no way to us (RFC 792, RFC 4443 §3.1).
 func unreachable(local, peer netip.AddrPort, offset uint32) []byte {
-	const destinationUnreachable, ofHost, checksumAt = 3, 1, 2
-	be := binary.BigEndian
-	message := append([]byte{destinationUnreachable, ofHost, 7: 0}, ipHeader(peer.Addr(), local.Addr(), unix.IPPROTO_TCP, headerSize)...)
-	message = be.AppendUint32(be.AppendUint16(be.AppendUint16(message, peer.Port()), local.Port()), offset)
-	be.PutUint16(message[checksumAt:], checksum(0, message))
-	return append(ipHeader(local.Addr(), peer.Addr(), unix.IPPROTO_ICMP, len(message)), message...)
+	lost := straySegment(sip.Flow{Local: peer, Remote: local}, sip.Sequence{Send: offset + behind}, flagACK)
+	protocol, message := byte(unix.IPPROTO_ICMP), []byte{3, 1, 7: 0} // Host unreachable.
+	if peer.Addr().Is6() {
+		protocol, message = unix.IPPROTO_ICMPV6, []byte{1, 0, 7: 0} // No route.
+	}
+	return inet.Header{From: local.Addr(), To: peer.Addr(), Protocol: protocol, HopLimit: hopLimit}.Packet(append(message, lost...))
 }

@@ -114,7 +114,7 @@ func (c *stream) dial(name string) (*tlsrecord.Conn, error) {
 	}
 	dialer := t.dialer()
 	dialer.Deadline = time.Now().Add(dialTimeout)
-	conn, err := dialer.DialTCP(c.site.ctx, "tcp4", netip.AddrPortFrom(c.flow.Local.Addr(), 0), c.flow.Remote)
+	conn, err := dialer.DialTCP(c.site.ctx, "tcp", netip.AddrPortFrom(c.flow.Local.Addr(), 0), c.flow.Remote)
 	if err != nil {
 		return nil, err
 	}

@@ -42,9 +42,17 @@ func clientFrame(opcode ws.OpCode, last bool, payload []byte) []byte {
 
 func (b *browser) Write(p []byte) (int, error) { return b.Conn.Write(clientFrame(ws.OpText, true, p)) }
 
+func readFrame(conn net.Conn) (frame ws.Frame, err error) {
+	if frame.Header, err = ws.ReadHeader(conn); err == nil {
+		frame.Payload = make([]byte, frame.Header.Length)
+		_, err = io.ReadFull(conn, frame.Payload)
+	}
+	return frame, err
+}
+
 func (b *browser) Read(p []byte) (int, error) {
 	if len(b.unread) == 0 {
-		frame, err := ws.ReadFrame(b.Conn)
+		frame, err := readFrame(b.Conn)
 		if err != nil {
 			return 0, err
 		}
@@ -64,7 +72,7 @@ func (c *client) sendFrames(frames ...[]byte) {
 func (c *client) wantControl(opcode ws.OpCode, start string) {
 	c.t.Helper()
 	_ = c.SetReadDeadline(time.Now().Add(patience))
-	frame, err := ws.ReadFrame(c.Conn.(*browser).Conn)
+	frame, err := readFrame(c.Conn.(*browser).Conn)
 	if bytes.Equal(frame.Payload, pong) {
 		c.wantControl(opcode, start)
 	} else if frame.Header.OpCode != opcode || !bytes.HasPrefix(frame.Payload, []byte(start)) {

@@ -1,7 +1,6 @@
 package websocket
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"reflect"
@@ -84,7 +83,7 @@ func TestEachEndingGetsItsStatus(t *testing.T) {
 		if len(got) != 1 || !got[0].Last {
 			t.Fatalf("%s: %v", name, got)
 		}
-		if status, _ := ws.ParseCloseFrameData(ws.MustReadFrame(bytes.NewReader(got[0].Reply)).Payload); status != c.status {
+		if status, _ := ws.ParseCloseFrameData(got[0].Reply[2:]); status != c.status {
 			t.Errorf("%s: status %d, want %d", name, status, c.status)
 		}
 	}

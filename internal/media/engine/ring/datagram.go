@@ -31,6 +31,9 @@ const (
 // parse reads a whole UDP datagram from a source that the kernel would accept too. Audio has no use for
 // IP options or fragments.
 func parse(b []byte) (p engine.Packet, ok bool) {
+	if isIPv6(b) {
+		return parse6(b)
+	}
 	if len(b) < headersSize || b[0] != plainIPv4 || b[9] != unix.IPPROTO_UDP || binary.BigEndian.Uint16(b[6:])&fragmentBits != 0 {
 		return p, false
 	}
@@ -50,12 +53,18 @@ func parse(b []byte) (p engine.Packet, ok bool) {
 
 // intact checks both checksums of a datagram that parse has passed.
 func intact(b []byte) bool {
+	if isIPv6(b) {
+		return udpChecksum(b) == 0
+	}
 	return checksum(0, b[:ipSize]) == 0 && (binary.BigEndian.Uint16(b[26:]) == 0 || udpChecksum(b) == 0)
 }
 
 // build writes a packet as an IP datagram, and returns its size. UDP's checksum covers only the pseudo-header,
 // for the network card or the kernel to finish.
 func build(b []byte, p *engine.Packet) int {
+	if p.Local.Addr().Is6() {
+		return build6(b, p)
+	}
 	size := uint32(headersSize + len(p.Data))
 	from, to := engine.Word(p.Local.Addr()), engine.Word(p.Remote.Addr())
 	first := uint32(plainIPv4<<24|engine.ExpeditedTOS<<16) | size
@@ -78,14 +87,16 @@ func build(b []byte, p *engine.Packet) int {
 
 // finish completes the UDP checksum of what build wrote.
 func finish(b []byte) {
-	sum := checksum(0, b[ipSize:])
-	binary.BigEndian.PutUint16(b[26:], cmp.Or(sum, 0xffff)) // Zero would mean that there is none.
+	_, udpAt := layout(b)
+	sum := checksum(0, b[udpAt:])
+	binary.BigEndian.PutUint16(b[udpAt+6:], cmp.Or(sum, 0xffff)) // Zero would mean that there is none.
 }
 
 // udpChecksum covers the pseudo-header too, whose addresses lie just before UDP's header.
 func udpChecksum(b []byte) uint16 {
-	length := binary.BigEndian.Uint16(b[24:])
-	return checksum(unix.IPPROTO_UDP+uint64(length), b[12:ipSize+int(length)])
+	addressesAt, udpAt := layout(b)
+	length := binary.BigEndian.Uint16(b[udpAt+4:])
+	return checksum(unix.IPPROTO_UDP+uint64(length), b[addressesAt:udpAt+int(length)])
 }
 
 // checksum is the Internet checksum, eight bytes at a time (RFC 1071).

@@ -5,12 +5,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/inet"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -24,7 +27,7 @@ const (
 )
 
 // flow is a source and a destination, since a route may depend on both.
-type flow struct{ from, to [4]byte }
+type flow struct{ from, to [16]byte }
 
 // hop is a neighbour's Ethernet address in the low 48 bits, with flags. The zero hop is unknown.
 type hop struct{ atomic.Uint64 }
@@ -57,7 +60,7 @@ type hops struct {
 	routes *netlink.Handle
 	asked  chan flow // When it is full, a later packet asks again.
 
-	neighbours map[[4]byte]*hop // Only run's.
+	neighbours map[[16]byte]*hop // Only run's.
 
 	mu    sync.RWMutex
 	flows map[flow]*hop // Nil for a flow that does not leave by the interface.
@@ -68,7 +71,7 @@ func newHops(index int, log *slog.Logger) (*hops, error) {
 	if err != nil {
 		return nil, fmt.Errorf("routing table: %w", err)
 	}
-	return &hops{index: index, log: log, routes: routes, asked: make(chan flow, 4096), neighbours: map[[4]byte]*hop{}, flows: map[flow]*hop{}}, nil
+	return &hops{index: index, log: log, routes: routes, asked: make(chan flow, 4096), neighbours: map[[16]byte]*hop{}, flows: map[flow]*hop{}}, nil
 }
 
 func (h *hops) close() { h.routes.Close() }
@@ -139,8 +142,8 @@ func (h *hops) follow(ctx context.Context) error {
 				return net.ErrClosed
 			}
 			// A service address that comes or goes changes only the local table, and that is no time to start afresh.
-			if update.Family == unix.AF_INET && update.Table != unix.RT_TABLE_LOCAL {
-				h.forget(len(h.flows))
+			if update.Table != unix.RT_TABLE_LOCAL {
+				h.forgetFamily(update.Family)
 			}
 		}
 	}
@@ -165,8 +168,14 @@ func (h *hops) forget(count int) {
 	}
 }
 
+func (h *hops) forgetFamily(family int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.flows, func(f flow, _ *hop) bool { return inet.Family(netip.AddrFrom16(f.to).Unmap()) == family })
+}
+
 func (h *hops) neighbour(ip net.IP) *hop {
-	key := [4]byte(ip.To4())
+	key := [16]byte(ip.To16())
 	if h.neighbours[key] == nil {
 		h.neighbours[key] = new(hop)
 	}
@@ -175,7 +184,7 @@ func (h *hops) neighbour(ip net.IP) *hop {
 
 func (h *hops) note(update netlink.NeighUpdate) {
 	const usable = unix.NUD_REACHABLE | unix.NUD_STALE | unix.NUD_DELAY | unix.NUD_PROBE | unix.NUD_PERMANENT | unix.NUD_NOARP
-	if update.LinkIndex != h.index || update.Family != unix.AF_INET || update.IP.To4() == nil {
+	if update.LinkIndex != h.index || update.IP.To16() == nil {
 		return
 	}
 	var value uint64

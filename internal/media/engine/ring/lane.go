@@ -21,7 +21,7 @@ type lane struct {
 	// The slots from first to next are lent to the caller of Receive.
 	first, next int
 	packets     [engine.BatchSize]engine.Packet
-	long        [engine.BatchSize][ethernetSize + headersSize + engine.MaxPayload]byte
+	long        [engine.BatchSize][ethernetSize + headers6Size + engine.MaxPayload]byte
 }
 
 // arrival is the start of a slot.
@@ -73,7 +73,7 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 			frame = l.readCopy(l.long[len(packets)][:])
 		}
 		otherVLAN := status&unix.TP_STATUS_VLAN_VALID != 0 && s.Vlan_tci&0xfff != 0
-		if s.from.Pkttype != unix.PACKET_HOST || s.from.Protocol != engine.NetworkOrder(unix.ETH_P_IP) || otherVLAN {
+		if protocol := engine.NetworkOrder(s.from.Protocol); s.from.Pkttype != unix.PACKET_HOST || protocol != unix.ETH_P_IP && protocol != unix.ETH_P_IPV6 || otherVLAN {
 			continue
 		}
 		datagram := frame[min(int(s.Net-s.Mac), len(frame)):]

@@ -73,8 +73,9 @@ func (o *outlet) offer(at int, frame []byte) bool {
 	offload[0] = unix.VIRTIO_NET_HDR_F_NEEDS_CSUM
 	// The kernel copies what is called the header, which costs less than lending it the slot's page.
 	binary.NativeEndian.PutUint16(offload[2:], uint16(len(frame)))
-	binary.NativeEndian.PutUint16(offload[6:], ethernetSize+ipSize) // Where UDP's checksum starts,
-	binary.NativeEndian.PutUint16(offload[8:], 6)                   // and where it goes from there.
+	_, udpAt := layout(frame[ethernetSize:])
+	binary.NativeEndian.PutUint16(offload[6:], uint16(ethernetSize+udpAt)) // Where UDP's checksum starts,
+	binary.NativeEndian.PutUint16(offload[8:], 6)                          // and where it goes from there.
 	h.Len = uint32(len(offload) + copy(slot[frameAt:], frame))
 	h.Status = unix.TP_STATUS_SEND_REQUEST // Only this thread's system call reads it.
 	return true

@@ -4,6 +4,7 @@ package ring
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,9 @@ type Engine struct {
 	lanes   []*lane
 	strays  *strays
 	raw     int // Sends through the kernel's routing, where no next hop is known.
+	strays6 *strays6
+	raw6    int
+	noIPv6  error // Why those two are not open.
 	hops    *hops
 	shield  *shield
 	outlets []*outlet
@@ -71,7 +75,7 @@ func New(c Config) (_ *Engine, err error) {
 		return nil, fmt.Errorf("%w, and %s is %s", ErrUnsuitable, c.Interface, link.Attrs().EncapType)
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	e := &Engine{config: c, link: link.Attrs(), stop: stop}
+	e := &Engine{config: c, link: link.Attrs(), stop: stop, raw6: -1, strays6: &strays6{fd: -1}}
 	e.held.Store(&addressSet{})
 	e.own.Store(&e.link.HardwareAddr)
 	defer func() {
@@ -96,6 +100,11 @@ func New(c Config) (_ *Engine, err error) {
 	}
 	if e.strays, err = newStrays(e); err != nil {
 		return nil, fmt.Errorf("socket for audio that comes by other interfaces: %w", err)
+	}
+	transparent.Level, transparent.Name = unix.IPPROTO_IPV6, unix.IPV6_TRANSPARENT
+	if e.raw6, e.noIPv6 = engine.Socket(unix.AF_INET6, unix.SOCK_RAW, unix.IPPROTO_RAW, c.Mark, transparent); e.noIPv6 == nil {
+		e.strays6, e.noIPv6 = newStrays6(e)
+		engine.Enlarge(e.raw6)
 	}
 	e.tasks.Go(func() { e.shield.follow(ctx, &e.held) })
 	e.tasks.Go(func() { e.hops.run(ctx) })
@@ -143,6 +152,11 @@ func (e *Engine) openRings() error {
 
 // Hold implements engine.Engine.
 func (e *Engine) Hold(ip netip.Addr) error {
+	if ip.Is6() {
+		if err := cmp.Or(e.noIPv6, e.strays6.start()); err != nil {
+			return err
+		}
+	}
 	e.change(func(held map[netip.Addr]*struct{}) { held[ip] = new(struct{}) })
 	return nil
 }
@@ -173,7 +187,7 @@ func (*Engine) Open(netip.AddrPort) error { return nil }
 func (*Engine) Shut(netip.AddrPort) {}
 
 // Lanes implements engine.Engine.
-func (e *Engine) Lanes() []engine.Lane { return append(engine.AsLanes(e.lanes), e.strays) }
+func (e *Engine) Lanes() []engine.Lane { return append(engine.AsLanes(e.lanes), e.strays, e.strays6) }
 
 // NewSender implements engine.Engine. Senders take turns at the outlets, so that few share one.
 func (e *Engine) NewSender(allowed func() bool) engine.Sender {
@@ -200,5 +214,7 @@ func (e *Engine) Close() {
 		e.hops.close()
 	}
 	unix.Close(e.raw)
+	unix.Close(e.raw6)
+	unix.Close(e.strays6.fd)
 	e.tasks.Wait()
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/media/engine"
 )
 
@@ -20,14 +21,13 @@ type sender struct {
 	flows   [engine.BatchSize]flow
 	next    [engine.BatchSize]*hop
 	frames  [engine.BatchSize][]byte
-	buffers [engine.BatchSize][ethernetSize + headersSize + engine.MaxPayload]byte
+	buffers [engine.BatchSize][ethernetSize + headers6Size + engine.MaxPayload]byte
 }
 
 func newSender(e *Engine, o *outlet, allowed func() bool) *sender {
 	s := &sender{engine: e, outlet: o, allowed: allowed}
 	for i := range s.buffers {
 		s.frames[i] = s.buffers[i][:]
-		binary.BigEndian.PutUint16(s.frames[i][12:], unix.ETH_P_IP)
 	}
 	return s
 }
@@ -37,7 +37,16 @@ func (s *sender) Send(p engine.Packet) {
 		engine.Oversize.Inc()
 		return
 	}
-	s.flows[s.count] = flow{p.Local.Addr().As4(), p.Remote.Addr().As4()}
+	from, to, etherType := p.Local.Addr(), p.Remote.Addr(), uint16(unix.ETH_P_IP)
+	if !inet.SameFamily(from, to) {
+		engine.Unsent.Inc()
+		return
+	}
+	if from.Is6() {
+		etherType = unix.ETH_P_IPV6
+	}
+	binary.BigEndian.PutUint16(s.buffers[s.count][12:], etherType)
+	s.flows[s.count] = flow{from.As16(), to.As16()}
 	s.frames[s.count] = s.frames[s.count][:ethernetSize+build(s.buffers[s.count][ethernetSize:], &p)]
 	if s.count++; s.count == engine.BatchSize {
 		s.Flush()
@@ -82,10 +91,18 @@ func (s *sender) sendFrames(frames [][]byte) {
 func (s *sender) sendRouted(frame []byte) {
 	datagram := frame[ethernetSize:]
 	finish(datagram)
-	source := unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: [4]byte(datagram[12:])})
+	fd, source, to := s.engine.route(datagram)
 	if !s.allowed() {
 		engine.Withheld.Inc()
-	} else if unix.Sendmsg(s.engine.raw, datagram, source, &unix.SockaddrInet4{Addr: [4]byte(datagram[16:])}, unix.MSG_DONTWAIT) != nil {
+	} else if unix.Sendmsg(fd, datagram, source, to, unix.MSG_DONTWAIT) != nil {
 		engine.Unsent.Inc()
 	}
+}
+
+// route returns the raw socket for a datagram, and what the kernel routes it by.
+func (e *Engine) route(datagram []byte) (fd int, source []byte, to unix.Sockaddr) {
+	if isIPv6(datagram) {
+		return e.raw6, unix.PktInfo6(&unix.Inet6Pktinfo{Addr: [16]byte(datagram[8:])}), &unix.SockaddrInet6{Addr: [16]byte(datagram[24:])}
+	}
+	return e.raw, unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: [4]byte(datagram[12:])}), &unix.SockaddrInet4{Addr: [4]byte(datagram[16:])}
 }

@@ -27,6 +27,8 @@ const maxAddresses = 4096
 //	netdev ingress  no fragment, udp dport FIRST-LAST, ip daddr @held: drop, now that the rings have copied it
 //	ip output       ICMP unreachable about such a port, ip saddr @held: drop, since strays has taken that packet
 //	arp output      a reply for @held by another interface: drop, or the router would send all audio that way
+//
+// The first two are there again for IPv6.
 type shield struct {
 	conn   *nftables.Conn
 	held   []*nftables.Set // One for each table.
@@ -39,12 +41,14 @@ type barrier struct {
 	chain     nftables.Chain
 	match     []expr.Any
 	addressAt uint32
+	address   nftables.SetDatatype
 }
 
 func barriers(c Config, answersARP bool) []barrier {
 	const (
 		network                  = expr.PayloadBaseNetworkHeader
 		icmpSize, unreachable    = 8, 3
+		unreachable6             = 1
 		arpOutputHook, arpAnswer = 1, 2
 	)
 	name := fmt.Sprintf("stayline_audio_%08x", rand.Uint32())
@@ -60,7 +64,7 @@ func barriers(c Config, answersARP bool) []barrier {
 	}
 	audioPortAt := func(offset uint32) []expr.Any {
 		return []expr.Any{
-			&expr.Payload{Base: network, Offset: ipSize + offset, Len: 2, DestRegister: 1},
+			&expr.Payload{Base: network, Offset: offset, Len: 2, DestRegister: 1},
 			&expr.Range{Register: 1, FromData: binary.BigEndian.AppendUint16(nil, c.FirstPort), ToData: binary.BigEndian.AppendUint16(nil, c.LastPort)},
 		}
 	}
@@ -70,20 +74,33 @@ func barriers(c Config, answersARP bool) []barrier {
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binary.BigEndian.AppendUint32(nil, fragmentBits<<16), Xor: make([]byte, 4)},
 		&expr.Cmp{Register: 1, Data: make([]byte, 2)},
 	}
+	ipv6 := []expr.Any{&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: 1}, &expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, unix.ETH_P_IPV6)}}
 	all := []barrier{{
 		chain(nftables.TableFamilyNetdev, nftables.ChainHookIngress, c.Interface),
-		slices.Concat(has(0, plainIPv4), has(9, unix.IPPROTO_UDP), whole, audioPortAt(2)), 16,
+		slices.Concat(has(0, plainIPv4), has(9, unix.IPPROTO_UDP), whole, audioPortAt(ipSize+2)), 16, nftables.TypeIPAddr,
 	}, {
 		chain(nftables.TableFamilyIPv4, nftables.ChainHookOutput, ""),
-		slices.Concat(has(9, unix.IPPROTO_ICMP), has(ipSize, unreachable), has(ipSize+icmpSize+9, unix.IPPROTO_UDP), audioPortAt(icmpSize+ipSize+2)), 12,
+		slices.Concat(has(9, unix.IPPROTO_ICMP), has(ipSize, unreachable), has(ipSize+icmpSize+9, unix.IPPROTO_UDP), audioPortAt(2*ipSize+icmpSize+2)), 12, nftables.TypeIPAddr,
+	}, {
+		forIPv6(chain(nftables.TableFamilyNetdev, nftables.ChainHookIngress, c.Interface)),
+		slices.Concat(has(6, unix.IPPROTO_UDP), ipv6, audioPortAt(ip6Size+2)), 24, nftables.TypeIP6Addr,
+	}, {
+		forIPv6(chain(nftables.TableFamilyIPv6, nftables.ChainHookOutput, "")),
+		slices.Concat(has(6, unix.IPPROTO_ICMPV6), has(ip6Size, unreachable6), has(ip6Size+icmpSize+6, unix.IPPROTO_UDP), audioPortAt(2*ip6Size+icmpSize+2)), 8, nftables.TypeIP6Addr,
 	}}
 	if !answersARP { // The addresses of a dummy interface may depend on the others' answers.
 		return all
 	}
 	elsewhere := []expr.Any{&expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: append([]byte(c.Interface), 0)}}
 	return append(all, barrier{
-		chain(nftables.TableFamilyARP, nftables.ChainHookRef(arpOutputHook), ""), slices.Concat(has(6, 0, arpAnswer), elsewhere), 14,
+		chain(nftables.TableFamilyARP, nftables.ChainHookRef(arpOutputHook), ""), slices.Concat(has(6, 0, arpAnswer), elsewhere), 14, nftables.TypeIPAddr,
 	})
+}
+
+// forIPv6 gives a chain a table of its own, and puts it behind IPv4's.
+func forIPv6(chain nftables.Chain) nftables.Chain {
+	chain.Table.Name, chain.Priority = chain.Table.Name+"_6", nftables.ChainPriorityRef(*chain.Priority+1)
+	return chain
 }
 
 func newShield(c Config, answersARP bool) (*shield, error) {
@@ -102,10 +119,10 @@ func newShield(c Config, answersARP bool) (*shield, error) {
 	s := &shield{conn: conn, log: c.Log, nudged: make(chan struct{}, 1)}
 	for _, b := range all {
 		// A set of known size is a plain hash table, which is quicker.
-		held := &nftables.Set{Table: b.chain.Table, Name: "held", KeyType: nftables.TypeIPAddr, Size: maxAddresses}
+		held := &nftables.Set{Table: b.chain.Table, Name: "held", KeyType: b.address, Size: maxAddresses}
 		s.held, err = append(s.held, held), errors.Join(err, conn.AddSet(held, nil))
 		conn.AddRule(&nftables.Rule{Table: held.Table, Chain: conn.AddChain(&b.chain), Exprs: append(b.match,
-			&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: b.addressAt, Len: 4, DestRegister: 1},
+			&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: b.addressAt, Len: b.address.Bytes, DestRegister: 1},
 			&expr.Lookup{SourceRegister: 1, SetName: held.Name, SetID: held.ID},
 			&expr.Verdict{Kind: expr.VerdictDrop},
 		)})
@@ -171,12 +188,14 @@ func (s *shield) follow(ctx context.Context, held *atomic.Pointer[addressSet]) {
 }
 
 func (s *shield) fill(held addressSet) error {
-	var elements []nftables.SetElement
-	for ip := range held.All() {
-		elements = append(elements, nftables.SetElement{Key: ip.AsSlice()})
-	}
 	var err error
 	for _, set := range s.held {
+		var elements []nftables.SetElement
+		for ip := range held.All() {
+			if key := ip.AsSlice(); len(key) == int(set.KeyType.Bytes) {
+				elements = append(elements, nftables.SetElement{Key: key})
+			}
+		}
 		if s.conn.FlushSet(set); len(elements) > 0 {
 			err = errors.Join(err, s.conn.SetAddElements(set, elements))
 		}

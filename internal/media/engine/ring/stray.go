@@ -20,29 +20,34 @@ type strays struct {
 }
 
 func newStrays(e *Engine) (*strays, error) {
-	program, err := bpf.Assemble([]bpf.Instruction{
+	fd, err := engine.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_UDP, func(fd uintptr) error { return e.takeStrays(int(fd), ipSize) })
+	if err != nil {
+		return nil, err
+	}
+	return &strays{fd: fd, engine: e}, nil
+}
+
+// takeStrays has a raw socket take only what comes for audio ports by other interfaces.
+func (e *Engine) takeStrays(fd int, udpAt uint32) error {
+	engine.Enlarge(fd)
+	return setFilter(fd,
 		bpf.LoadExtension{Num: bpf.ExtInterfaceIndex},
 		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(e.link.Index), SkipTrue: 4},
-		bpf.LoadAbsolute{Off: ipSize + 2, Size: 2},
+		bpf.LoadAbsolute{Off: udpAt + 2, Size: 2},
 		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(e.config.FirstPort), SkipTrue: 2},
 		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(e.config.LastPort), SkipTrue: 1},
 		bpf.RetConstant{Val: 1 << 16},
 		bpf.RetConstant{},
-	})
+	)
+}
+
+func setFilter(fd int, instructions ...bpf.Instruction) error {
+	program, err := bpf.Assemble(instructions)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	fd, err := engine.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_UDP, e.config.Mark)
-	if err != nil {
-		return nil, err
-	}
-	engine.Enlarge(fd)
 	filter := unix.SockFprog{Len: uint16(len(program)), Filter: (*unix.SockFilter)(unsafe.Pointer(&program[0]))}
-	if err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter); err != nil {
-		unix.Close(fd)
-		return nil, err
-	}
-	return &strays{fd: fd, engine: e}, nil
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
 }
 
 func (s *strays) FD() int { return s.fd }

@@ -1,8 +1,10 @@
 package sockets
 
 import (
-	"encoding/binary"
+	"cmp"
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,11 +21,13 @@ var flooded = engine.Dropped.WithLabelValues("flood")
 type lane struct {
 	epoll   int
 	sockets *engine.Table[socket]
-	events  [engine.BatchSize]unix.EpollEvent
-	ready   []*socket // Those of the last events that are still to be read.
-	found   [engine.BatchSize]*socket
-	inbox   engine.Inbox
-	packets [engine.BatchSize]engine.Packet
+	// addresses has each that a socket has had. It only grows.
+	addresses atomic.Pointer[[]netip.Addr]
+	events    [engine.BatchSize]unix.EpollEvent
+	ready     []*socket // Those of the last events that are still to be read.
+	found     [engine.BatchSize]*socket
+	inbox     engine.Inbox
+	packets   [engine.BatchSize]engine.Packet
 }
 
 func newLane(sockets *engine.Table[socket]) (*lane, error) {
@@ -34,17 +38,20 @@ func newLane(sockets *engine.Table[socket]) (*lane, error) {
 	return &lane{epoll: epoll, sockets: sockets}, nil
 }
 
-// watch keeps the socket's address in the event's 64 bits of user data.
+// watch keeps the number of the socket's address, and its port, in the event's 64 bits of user data. It needs the engine's lock.
 func (l *lane) watch(fd int, local netip.AddrPort) error {
-	ip := local.Addr().As4()
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(binary.BigEndian.Uint32(ip[:])), Pad: int32(local.Port())}
+	known := *cmp.Or(l.addresses.Load(), new([]netip.Addr))
+	number := slices.Index(known, local.Addr())
+	if number < 0 {
+		number = len(known)
+		l.addresses.Store(new(append(known, local.Addr())))
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(number), Pad: int32(local.Port())}
 	return unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, fd, &event)
 }
 
-func watched(event unix.EpollEvent) netip.AddrPort {
-	var ip [4]byte
-	binary.BigEndian.PutUint32(ip[:], uint32(event.Fd))
-	return netip.AddrPortFrom(netip.AddrFrom4(ip), uint16(event.Pad))
+func (l *lane) watched(event unix.EpollEvent) netip.AddrPort {
+	return netip.AddrPortFrom((*l.addresses.Load())[event.Fd], uint16(event.Pad))
 }
 
 func (l *lane) FD() int { return l.epoll }
@@ -74,7 +81,7 @@ func (l *lane) poll() bool {
 	}
 	l.ready = l.found[:0]
 	for _, event := range l.events[:count] {
-		if s := l.sockets.Get(watched(event)); s != nil {
+		if s := l.sockets.Get(l.watched(event)); s != nil {
 			l.ready = append(l.ready, s)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/media"
 	"stayline/internal/media/engine"
 )
@@ -135,7 +136,11 @@ func (e *Engine) open(local netip.AddrPort) error {
 	if e.count >= e.budget {
 		return fmt.Errorf("%w: the limit on open files allows %d audio sockets", media.ErrFull, e.budget)
 	}
-	fd, err := engine.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0, e.mark, engine.Expedited,
+	expedited := engine.Expedited
+	if local.Addr().Is6() {
+		expedited.Level, expedited.Name = unix.IPPROTO_IPV6, unix.IPV6_TCLASS
+	}
+	fd, err := engine.Socket(inet.Family(local.Addr()), unix.SOCK_DGRAM, 0, e.mark, expedited,
 		// Unfragmented packets need no id, which is costly to choose, and ICMP then cannot shrink the path.
 		engine.Option{Level: unix.IPPROTO_IP, Name: unix.IP_MTU_DISCOVER, Value: unix.IP_PMTUDISC_PROBE},
 		// The address may reach the interface later.

@@ -45,6 +45,7 @@ var (
 		early(command[Import, Done]()), early(command[Open, Done]()),
 		command[PutNote, Noted](), early(command[Raise, Done]()),
 		command[Commit, Committed](),
+		command[Supersede, Committed](),
 	}
 	queries = []kind{
 		query[FindCall, Head](), query[GetCall, CallPage](), query[FindTakers, Takers](), query[ListShare, Share](), query[ListCalls, CallPage](),

@@ -38,6 +38,8 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 	for i, command := range commands { // Faults and judges take a commit for the save that it is.
 		if commit, is := command.(*ledger.Commit); is {
 			commands[i] = &commit.Save
+		} else if next, is := command.(*ledger.Supersede); is {
+			commands[i] = &next.Commit.Save
 		}
 	}
 	forCall := slices.ContainsFunc(commands, func(command any) bool {
@@ -45,7 +47,7 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 		_, claims := command.(*ledger.Claim)
 		return saves || claims
 	})
-	l.act(forCall, func() {
+	write := func() {
 		l.enqueue(l.lane(0, urgent), func() func() {
 			var result []byte
 			if spoil := l.world.store.spoil; spoil != nil {
@@ -65,7 +67,17 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 				done(result, nil)
 			}
 		})
-	})
+	}
+	l.act(forCall, func() { l.afterSync(urgent, write) })
+}
+
+func (l *ledgerLog) afterSync(urgent bool, write func()) {
+	w := l.world
+	if urgent || w.store.saveTime == 0 {
+		write()
+		return
+	}
+	w.after(w.store.saveTime, write)
 }
 
 func (l *ledgerLog) Read(_ context.Context, query []byte, urgent bool, done func([]byte, error)) {

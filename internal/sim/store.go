@@ -33,6 +33,8 @@ type replicas struct {
 	ledgerStalled time.Duration // Until when it waits, besides.
 	// savesStalled holds up only the writes to the ledger that are not urgent.
 	savesStalled time.Duration
+	// saveTime is how long slow disks make each of those take. They overlap, so it must never be lowered.
+	saveTime time.Duration
 	// drafts says when each may be delivered. It is nil while no mailbox needs tending.
 	drafts map[files.ID]time.Duration
 	// spoil, if a story sets it, decides whether a batch arrives whole, and what its result is.

@@ -2,6 +2,7 @@ package callstore
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -31,6 +32,8 @@ type Write struct {
 	Insist  bool            // An admission is tried again too, and may use the ledger's reserve.
 	// Txn is committed in the same step, if there is one. It needs level 2, and a Number.
 	Txn *notes.Txn
+	// Behind is set if an earlier save has no answer yet, and is where its version will be put. It needs level 2.
+	Behind *Version
 }
 
 // Saved is the outcome of one Write.
@@ -55,7 +58,7 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 		w.Owned.Serial, w.Owned.Seen = w.Was.serial, s.env.View.Rev
 		command.Save.Writes[i], saves[i] = s.prepare(w)
 	}
-	s.send(command, insist, func(answer ledger.Committed, err error) {
+	answered := func(answer ledger.Committed, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -67,7 +70,28 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 			saves[i].Result = result
 		}
 		done(saves, nil)
-	})
+	}
+	if slices.ContainsFunc(writes, func(w Write) bool { return w.Behind != nil }) {
+		s.supersede(command, writes, answered)
+	} else {
+		s.send(command, insist, answered)
+	}
+}
+
+// supersede is tried once. Further tries name the earlier save's version, so that no two can both be applied.
+func (s *Store) supersede(command *ledger.Commit, writes []Write, done func(ledger.Committed, error)) {
+	ledger.Submit(s.ledger, ledger.Usual, &ledger.Supersede{Commit: *command}, via(s.env.Loop.Post, func(answer ledger.Committed, err error) {
+		if err == nil && answer.Saved.Refusal == 0 {
+			done(answer, nil)
+			return
+		}
+		for i, w := range writes {
+			if w.Behind != nil {
+				command.Save.Writes[i].Serial = w.Behind.serial
+			}
+		}
+		s.send(command, true, done)
+	}))
 }
 
 // refuse fails an admission without trying it. The INVITE may be a copy of one that another server has admitted.
@@ -100,7 +124,7 @@ func (s *Store) send(command *ledger.Commit, insist bool, done func(ledger.Commi
 func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 	saved.Owned = w.Owned
 	if write.End = w.Done; w.Done {
-		write.ID, write.Serial, write.Seen = w.Owned.ID, w.Owned.Serial, w.Owned.Seen
+		write.ID, write.Epoch, write.Serial, write.Seen = w.Owned.ID, w.Owned.Epoch, w.Owned.Serial, w.Owned.Seen
 	} else {
 		write.Call = ledger.CallOf(level.Trim(s.env.View.Level, w.Owned))
 		for _, scope := range w.Machine.Uses() {

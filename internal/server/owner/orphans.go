@@ -38,7 +38,7 @@ func (o *Owner) lookForOrphan(id ident.CallID) {
 // writeOff ends a call whose stored value is unreadable, or panics whatever is done with it. Its ownership record still says
 // whose call it was, but not since when it was answered, so it is billed nothing. Its anchors go with their next reports.
 func (o *Owner) writeOff(c *hosted, done func()) {
-	write := callstore.Write{Was: c.stored, Owned: cluster.Owned{ID: c.id}, Done: true}
+	write := callstore.Write{Was: c.stored, Owned: cluster.Owned{ID: c.id, Epoch: c.epoch}, Done: true, Behind: c.supersede()}
 	why := routing.InternalError
 	if c.machine == nil {
 		why = routing.ServerLost

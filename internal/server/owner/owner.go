@@ -120,6 +120,8 @@ type hosted struct {
 	lanes    []*lane        // order.go
 	ordered  []awaitedOrder // ordered.go
 
+	background *step // Being saved, while the call goes on.
+
 	admitting // admitting.go
 	anchoring // anchors.go
 	breakage  // broken.go

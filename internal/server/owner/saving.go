@@ -44,12 +44,9 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 	}
 	writes := make([]callstore.Write, len(steps))
 	for i, st := range steps {
-		c := st.call
-		c.busy, c.saveDue = true, false
-		c.saveSoon.Stop()
+		st.call.busy = true
 		o.withdrawCopies(st)
-		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
-		writes[i].Owned.Audio, writes[i].Insist, writes[i].Txn = st.audio, c.emergency, st.effects.Txn
+		writes[i] = o.beginSave(st)
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
 		for _, st := range steps {
@@ -74,6 +71,17 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 			done(st, saves[i].Owned)
 		}
 	})
+}
+
+// beginSave returns the write of a step, which makes any earlier one needless.
+func (o *Owner) beginSave(st step) callstore.Write {
+		c := st.call
+		c.saveDue = false
+		c.saveSoon.Stop()
+		write := callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
+		write.Owned.Audio, write.Insist, write.Txn = st.audio, c.emergency, st.effects.Txn
+	write.Behind = c.supersede()
+	return write
 }
 
 // encoded is a call whose step has encoded it already.

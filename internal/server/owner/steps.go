@@ -34,8 +34,8 @@ func (o *Owner) run(c *hosted) {
 			o.apply(o.step(c, o.env(c), c.begin()))
 		case c.heir != 0 && c.admitted() && !c.withholds():
 			o.handOver(c)
-		case c.saveDue && c.admitted():
-			o.save(c.outcome(call.Effects{Save: true}, o.View.Level))
+		case c.saveDue && c.admitted() && c.background == nil:
+			o.saveInBackground(c)
 		default:
 			o.tryJoin(c)
 			return

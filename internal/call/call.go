@@ -71,6 +71,9 @@ type call struct {
 	limits limits
 	// referredAt is the arrival of a REFER that the last step accepted.
 	referredAt time.Time
+	unmade     *unmade
+	// unsent are the messages of a revoked step that still hold.
+	unsent []Message
 }
 
 // New returns a call at epoch 1. Its first event is Invited.

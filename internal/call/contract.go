@@ -280,6 +280,9 @@ type Machine interface {
 	Join(env *Env, other Machine) (own, others Effects)
 	// Seeks is false if Join is for a dialog that other does not have. A call that took a leg from other may have it.
 	Seeks(other Machine) bool
+	// Revoke undoes the last step, whose effects must then be dropped, if the message takes it back. The message must be
+	// the next event.
+	Revoke(message Received) bool
 	// Absorbed lists the calls from which Join took a leg.
 	Absorbed() []ident.CallID
 	// Claims reports whether the message belongs to one of the call's legs.

@@ -351,7 +351,6 @@ func (d *dialler) connect(s *step, winner *leg.Leg) {
 		return
 	}
 	s.Transfer.Answered(winner.ID, s.Now)
-	transfers{s}.connectTarget()
 }
 
 // endHunt cancels the legs that still ring. Their phones show no missed call if somebody else has taken it.

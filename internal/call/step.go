@@ -38,6 +38,7 @@ func (c *call) newStep(env *Env) *step {
 
 func (c *call) begin(env *Env) *step {
 	s := c.newStep(env)
+	c.unmade = nil
 	for _, l := range c.Legs {
 		l.Life.Sent(env.SentAt)
 	}

@@ -69,10 +69,12 @@ func awaitsNotify(l *leg.Leg) bool {
 	return false
 }
 
-// heard takes the answer to a NOTIFY. The transfer waits for that, since one that came in time may have been kept through the fault.
+// heard takes a resumption, or the answer to a NOTIFY. The transfer waits for that answer, since one that came in time may have been kept through the fault.
 func (s transfers) heard(l *leg.Leg, e Received) {
 	res, _ := e.Message.(*sipgo.Response)
 	switch {
+	case s.resumedBy(e):
+		s.resumed()
 	case res == nil || res.CSeq().MethodName != sipgo.NOTIFY || s.Transfer == nil || l == nil || l != s.transferor():
 	case s.inDoubt(e.At):
 		s.withdraw()
@@ -214,6 +216,7 @@ func (s transfers) cutShort() time.Time {
 
 // made releases the transferor, once the transferee has its new peer. That is nil if the cluster itself answers.
 func (s transfers) made(target *leg.Leg) {
+	s.keepUnmade()
 	if s.Transfer.Stage() != transfer.Recalling {
 		s.Record.Transfers = append(s.Record.Transfers, s.Transfer.Record(s.Now))
 		s.introduce(s.leg(s.Transfer.For), target)
@@ -248,7 +251,9 @@ func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
 	} else if (transfers{s}).joining() {
 		transfers{s}.join(transfers{o})
 	}
-	return s.settle(), o.settle()
+	own, others = s.settle(), o.settle()
+	s.unmade, o.unmade = nil, nil // Neither call can take a join back alone.
+	return own, others
 }
 
 // join gives this call all of the other's legs but the transferor's: the target, or the legs that are still

@@ -54,6 +54,10 @@ func (g *guarded) Seeks(other call.Machine) bool {
 	return get(g, func() bool { return g.machine.Seeks(other.(*guarded).machine) })
 }
 
+func (g *guarded) Revoke(message call.Received) bool {
+	return get(g, func() bool { return g.machine.Revoke(message) })
+}
+
 func (g *guarded) Claims(message sipgo.Message) bool {
 	return get(g, func() bool { return g.machine.Claims(message) })
 }

@@ -20,7 +20,9 @@ const (
 // save writes the calls in one transaction, and then carries out their effects.
 func (o *Owner) save(steps ...step) {
 	o.commit(steps, func(st step, _ cluster.Owned) {
-		o.carryOut(st)
+		if !o.revoke(st) {
+			o.carryOut(st)
+		}
 		o.run(st.call)
 	})
 }

@@ -116,6 +116,11 @@ func (t *Timer) Expired(now time.Time) bool {
 	return true
 }
 
+// ExpectsRefresh reports whether the end's own refresh may be due. That is at half the interval (§10), or a little sooner.
+func (t *Timer) ExpectsRefresh(now time.Time) bool {
+	return t.Seconds > 0 && !t.Ours && t.Lapses.Add(t.margin()).Sub(now) <= t.interval()/2+txn.T2
+}
+
 func (t *Timer) interval() time.Duration { return time.Duration(t.Seconds) * time.Second }
 func (t *Timer) margin() time.Duration   { return min(txn.Timeout, t.interval()/3) }
 

@@ -77,11 +77,11 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 
 // beginSave returns the write of a step, which makes any earlier one needless.
 func (o *Owner) beginSave(st step) callstore.Write {
-		c := st.call
-		c.saveDue = false
-		c.saveSoon.Stop()
-		write := callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
-		write.Owned.Audio, write.Insist, write.Txn = st.audio, c.emergency, st.effects.Txn
+	c := st.call
+	c.saveDue = false
+	c.saveSoon.Stop()
+	write := callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
+	write.Owned.Audio, write.Insist, write.Txn = st.audio, c.emergency, st.effects.Txn
 	write.Behind = c.supersede()
 	return write
 }

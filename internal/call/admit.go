@@ -79,7 +79,7 @@ func (s *step) invited(e Invited) {
 	if header := req.MaxForwards(); header != nil {
 		hops = int(min(header.Val(), 70))
 	}
-	offer, refusal := leg.ReadOffer(req)
+	offer, refusal := s.ReadOffer(req)
 	if refusal.Status == sipgo.StatusUnsupportedMediaType && s.exemptFromChecks(req, target) && !leg.MayHideOffer(&req.MessageData) {
 		refusal = leg.Reply{} // It goes on as one without an offer.
 	}

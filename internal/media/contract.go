@@ -53,6 +53,8 @@ type Spec struct {
 	// Sending goes with SRTP. Every grant in it has been saved.
 	Sending Sending `cbor:"19,keyasint,omitzero"`
 
+	WebRTC WebRTC `cbor:"142,keyasint,omitzero" level:"2"`
+
 	// Codecs is set wherever one of the next three is. With it, an end that has no peer and no music is sent silence.
 	Codecs Codecs `cbor:"150,keyasint,omitzero" level:"2"`
 	Prompt Prompt `cbor:"151,keyasint,omitzero" level:"2"`
@@ -102,7 +104,7 @@ func (s *Spec) Outranks(later *Spec) bool {
 }
 
 // Bridges reports whether the anchor joins an end to a peer.
-func (s *Spec) Bridges() bool { return s.Remote.IsValid() && s.Peer.IsValid() }
+func (s *Spec) Bridges() bool { return (s.Remote.IsValid() || s.WebRTC.On()) && s.Peer.IsValid() }
 
 // Music is played to the end in place of its peer's audio.
 type Music struct {
@@ -127,7 +129,7 @@ const (
 // Silence is the Music.PayloadType of an end that has neither PCMU nor PCMA.
 const Silence = 127
 
-// SRTP holds an end's SDES keys (RFC 4568): master key and salt, in base64. An empty Suite means plain RTP.
+// SRTP holds an end's keys as SDES writes them (RFC 4568): master key and salt, in base64. An empty Suite means plain RTP.
 type SRTP struct {
 	Suite     string `cbor:"1,keyasint,omitempty"`
 	RemoteKey string `cbor:"2,keyasint,omitempty"`
@@ -207,7 +209,7 @@ type Report struct {
 	PayloadType uint8     `cbor:"21,keyasint,omitempty"`
 	Reception   Reception `cbor:"140,keyasint,omitzero" level:"1"`
 
-	// The next three are reported at once, and then every RepeatEvery until a Spec shows that the call has acted on them.
+	// The rest are reported at once, and then every RepeatEvery until a Spec shows that the call has acted on them.
 
 	// Played is the Number of the Spec's Prompt once that has ended, else 0.
 	Played uint32 `cbor:"150,keyasint,omitempty" level:"2"`
@@ -215,11 +217,13 @@ type Report struct {
 	Keyed *Keyed `cbor:"151,keyasint,omitempty" level:"2"`
 	// Taped is in every report while the Spec has a Tap. It is news once it is Done or has Lost some audio.
 	Taped *Taped `cbor:"152,keyasint,omitempty" level:"2"`
+	// Handshake is for a Spec with WebRTC.
+	Handshake *Handshake `cbor:"141,keyasint,omitempty" level:"2"`
 }
 
 // Pressing reports whether it has something that the call must act on, and so is repeated.
 func (r *Report) Pressing() bool {
-	return r.Played != 0 || r.Keyed != nil || r.Taped != nil && (r.Taped.Done || r.Taped.Lost > 0)
+	return r.Played != 0 || r.Handshake != nil || r.Keyed != nil || r.Taped != nil && (r.Taped.Done || r.Taped.Lost > 0)
 }
 
 // Flowing reports whether the end's audio was still coming.

@@ -39,6 +39,7 @@ type Audio struct {
 	// Tone is what the end hears while somebody is rung for it.
 	Tone        media.Tone  `cbor:"140,keyasint,omitempty" level:"1"`
 	Destination Destination `cbor:"141,keyasint,omitzero" level:"1"`
+	DTLS        DTLS        `cbor:"142,keyasint,omitzero" level:"2"`
 
 	allocateAt time.Time // When to ask for an anchor again.
 	former     former
@@ -88,6 +89,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 	a.Quality.add(&r)
 	s.Life.Report(r)
 	s.NoteIf(r.Heard && s.Unconfirmed(), Learnt) // An heir would know of no other sign from it.
+	a.DTLS.take(s, r.Handshake)
 }
 
 // settle asks for a phone's anchor at its own server, and for a carrier's at the owner.
@@ -179,7 +181,8 @@ func (l *Leg) Described() bool { return l.Session.Remote.Known() || l.AwaitsAnsw
 // mayCarry is false until we know whether the end's audio is encrypted, and with which keys.
 func (l *Leg) mayCarry() bool {
 	remote := &l.Session.Remote
-	return remote.Known() && (remote.Crypto.Suite == "" || l.Session.Key != "") || l.AwaitsAnswer()
+	keyed := l.Session.Key != "" && (remote.WebRTC == nil || l.Session.Local.WebRTC != nil)
+	return remote.Known() && (remote.Crypto.Suite == "" || keyed) || l.AwaitsAnswer()
 }
 
 // listensUnbilled reports whether the leg is a caller's that has had three copies of its 200, and given no sign of that.
@@ -194,6 +197,7 @@ func (l *Leg) Spec(far Far, music string) media.Spec {
 	spec := media.Spec{
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
 		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives() || l.listensUnbilled(), Holds: l.Session.Holding,
+		WebRTC: l.webRTC(),
 	}
 	if l.aim(&spec); !l.mayCarry() {
 		return spec
@@ -201,6 +205,9 @@ func (l *Leg) Spec(far Far, music string) media.Spec {
 	if crypto := remote.Crypto; crypto.Suite != "" {
 		spec.SRTP = media.SRTP{Suite: crypto.Suite, RemoteKey: crypto.Key, LocalKey: l.Session.Key}
 		spec.Sending = l.Audio.Sending
+	}
+	if spec.WebRTC.On() {
+		l.Audio.DTLS.key(&spec)
 	}
 	codecs := l.Session.Codecs()
 	if len(codecs) > 0 {

@@ -94,7 +94,7 @@ func ContentType(m *sipgo.MessageData) (kind string, params map[string]string) {
 }
 
 // ReadOffer checks an INVITE or UPDATE and returns its description, if it has one, or else its refusal.
-func ReadOffer(req *sipgo.Request) (sdp.Description, Reply) {
+func (t *Turn) ReadOffer(req *sipgo.Request) (sdp.Description, Reply) {
 	unknown := slices.DeleteFunc(sip.Options(req, "Require"), func(option string) bool { return slices.Contains(extensions, option) })
 	if len(unknown) > 0 {
 		return sdp.Description{}, Reply{Status: sipgo.StatusBadExtension, Fields: txn.Fields("").With("Unsupported", strings.Join(unknown, ", "))}
@@ -106,8 +106,8 @@ func ReadOffer(req *sipgo.Request) (sdp.Description, Reply) {
 	switch {
 	case errors.Is(err, errNotSDP):
 		return offer, Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", sdp.ContentType).With("Accept-Encoding", "identity")}
-	case errors.Is(err, sdp.ErrNoAudio):
-		return offer, Reply{Status: sipgo.StatusNotAcceptableHere}
+	case errors.Is(err, sdp.ErrNoAudio) || !t.carries(&offer):
+		return sdp.Description{}, Reply{Status: sipgo.StatusNotAcceptableHere}
 	case err != nil:
 		return offer, Reply{Status: sipgo.StatusBadRequest}
 	}

@@ -72,7 +72,7 @@ func answered(t *testing.T, audio string) *rig {
 	r.side = turn.On(New(callID, 1, 1, Ringing, routing.Party{Tenant: "acme", Extension: "100"}, path.Path{Flow: flow}, turn.Now))
 	r.side.Audio.Anchor = netip.AddrPortFrom(flow.Local.Addr(), 20000)
 	invite := r.request("INVITE", 1, audio)
-	offer, _ := ReadOffer(invite)
+	offer, _ := new(Turn).ReadOffer(invite)
 	r.side.Invited(invite)
 	r.side.In.TakeFirst(r.side, invite, offer)
 	r.expect("SIP/2.0 200")

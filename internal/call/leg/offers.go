@@ -28,6 +28,9 @@ func (s offers) site() session.Site {
 
 // firstFrame returns the frame of our first offer to the end.
 func (s offers) firstFrame() sdp.Description {
+	if s.isBrowser() {
+		return sdp.ForBrowser()
+	}
 	if s.EncryptionOf(s.Leg).offered {
 		return sdp.Description{Profile: sdp.Secure, Crypto: sdp.Crypto{Tag: 1, Suite: sdp.DefaultSuite}}
 	}
@@ -178,7 +181,7 @@ func (s offers) refusal(offer sdp.Description, invite bool) Reply {
 
 // reinvited takes the end's re-INVITE. We answer it ourselves, and the peer hears of it only if its codec must change.
 func (s offers) reinvited(req *sipgo.Request, server txn.Server) {
-	offer, refusal := ReadOffer(req)
+	offer, refusal := s.ReadOffer(req)
 	if refusal.Status == 0 {
 		refusal = s.refusal(offer, true)
 	}
@@ -203,7 +206,7 @@ func (s offers) takeInvite(req *sipgo.Request, in *Incoming) {
 }
 
 func (s offers) updated(req *sipgo.Request) Reply {
-	offer, refusal := ReadOffer(req)
+	offer, refusal := s.ReadOffer(req)
 	if refusal.Status == 0 {
 		refusal = s.refusal(offer, false)
 	}

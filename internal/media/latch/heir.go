@@ -25,7 +25,7 @@ func (l *Latch) Learnt(now time.Duration) media.Learnt {
 // Inherit takes the source that an earlier holder found, unless one is known or the SDP has changed since. It holds on
 // to that source no more and no less than the earlier holder would have, had it been given the present Spec.
 func (l *Latch) Inherit(learnt media.Learnt, now time.Duration) {
-	if l.source.IsValid() || !l.Considers(learnt.Source) || learnt.Remote != l.remote && learnt.Remote.IsValid() {
+	if l.source.IsValid() || !l.Considers(learnt.Source) && (!l.ice || !learnt.Source.IsValid()) || learnt.Remote != l.remote && learnt.Remote.IsValid() {
 		return
 	}
 	claim := learnt.Claim

@@ -38,6 +38,7 @@ type Latch struct {
 	otherSSRC  uint8  // Packets in a row from the source that were not of its stream.
 	final      bool
 	carrier    bool
+	ice        bool // Its checks say where the end is, and its SDP does not.
 	asymmetric bool // The source is a carrier's, and is not where its SDP asks for audio.
 
 	changed time.Duration // When the source last stopped being final.
@@ -82,6 +83,10 @@ func (s stream) continuedBy(p packet.RTP) bool {
 
 // Expect takes what signalling says about the end, and forgets a source that no longer fits it.
 func (l *Latch) Expect(spec *media.Spec) {
+	if l.ice = spec.WebRTC.On(); l.ice {
+		l.signal = spec.SignalIP
+		return
+	}
 	moved := l.remote.IsValid() && spec.Remote != l.remote
 	l.signal, l.aliases, l.remote, l.remoteRTCP, l.carrier = spec.SignalIP, spec.Aliases, spec.Remote, spec.RemoteRTCP, spec.Carrier
 	if moved || !l.fitsSignalling(l.source) {
@@ -242,7 +247,7 @@ func (l *Latch) Settled() bool {
 // AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.
 func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP) bool {
 	direct := l.carrier || !l.source.IsValid() || l.source == l.remote // No NAT is known to change its ports.
-	sameEnd := from == l.sourceRTCP || from == l.remoteRTCP && direct || l.stream.known && p.SSRC() == l.stream.ssrc
+	sameEnd := l.ice || from == l.sourceRTCP || from == l.remoteRTCP && direct || l.stream.known && p.SSRC() == l.stream.ssrc
 	vacant := !l.vetting.wary && !l.source.IsValid() && !l.sourceRTCP.IsValid() && !l.shunned.has(from, p.SSRC())
 	if !l.Considers(from) || !sameEnd && !vacant {
 		return false
@@ -277,7 +282,7 @@ func (l *Latch) SecondTarget(kind packet.Kind) netip.AddrPort {
 }
 
 func (l *Latch) ports(kind packet.Kind) (source, asked *netip.AddrPort) {
-	if kind == packet.IsRTCP {
+	if kind == packet.IsRTCP && !l.ice {
 		return &l.sourceRTCP, &l.remoteRTCP
 	}
 	return &l.source, &l.remote

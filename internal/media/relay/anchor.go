@@ -45,6 +45,7 @@ type anchor struct {
 	answering    *answering         // Nil in an ordinary call.
 	seat         *seat              // Likewise.
 	conversation *tape.Conversation // Nil unless the call is being recorded here.
+	browser      *browser           // Nil without WebRTC.
 	quality      packet.Quality
 	order        order
 	ringing      ringing
@@ -111,6 +112,7 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, nam
 	if spec.Peer != old.Peer && spec.Peer != old.PeerOnward {
 		a.peerName = spec.Peer
 	}
+	a.expectBrowser(spec)
 	a.latch.Expect(spec)
 	if first {
 		a.inherit(spec.Learnt, now)

@@ -16,6 +16,8 @@ func (a *anchor) accept(e *link.Entry, w *worker) bool {
 	switch kind, onControlPort := packet.Classify(e.Data), e.To != a.at; {
 	case !a.considers(e.From, w):
 		strangers.Inc()
+	case a.lacksKeys():
+		forged.Inc()
 	case kind == packet.IsRTP && !onControlPort:
 		plain = a.acceptRTP(e.From, e.Data, w)
 	case kind == packet.IsRTCP && onControlPort != a.orders.muxed:
@@ -118,7 +120,7 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	if kind == packet.IsRTCP && !a.orders.muxed {
 		from = netip.AddrPortFrom(from.Addr(), from.Port()+1)
 	}
-	if !to.IsValid() && !a.orders.direct || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
+	if !to.IsValid() && !a.orders.direct || a.lacksKeys() || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
 		return false
 	}
 	if kind == packet.IsRTCP {

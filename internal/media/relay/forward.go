@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/base/panics"
 	"stayline/internal/media/link"
+	"stayline/internal/media/packet"
 )
 
 // step is the one place that chooses where a packet goes. It returns false when the packet has nowhere
@@ -112,6 +113,10 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 		noAnchor.Inc()
 	case !a.relays(w):
 		result = early
+	case a.browser != nil && e.Kind == link.Arrival && packet.Classify(e.Data) == packet.Other:
+		if a.converse(e, w) {
+			result = delivered
+		}
 	case e.Kind == link.Arrival && a.gathers(w):
 		result = gathering
 	case e.Kind == link.Arrival:

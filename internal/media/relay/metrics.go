@@ -22,7 +22,12 @@ var (
 		Name: "stayline_media_anchors",
 		Help: "Anchors that relay audio on this server.",
 	})
+	handshakesEnded = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stayline_media_dtls_handshakes_total",
+		Help: "DTLS handshakes with browsers, by outcome: completed, failed, or interrupted by a move.",
+	}, []string{"outcome"})
 
+	badChecks = engine.Dropped.WithLabelValues("stun_refused")
 	notAudio  = engine.Dropped.WithLabelValues("not_rtp")
 	strangers = engine.Dropped.WithLabelValues("stranger")
 	forged    = engine.Dropped.WithLabelValues("srtp_refused")

@@ -93,7 +93,7 @@ func (w *worker) playTo(a *anchor, frame int64) {
 func (a *anchor) play(frame int64, w *worker) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.relays(w) || a.player == nil {
+	if !a.relays(w) || a.player == nil || a.lacksKeys() { // So a browser hears a prompt from its start.
 		return false
 	}
 	if p := w.routes.place(a.at.Addr()); p == nil || !p.held && (!p.confirmed || !p.yields(w.now)) {

@@ -74,6 +74,7 @@ type Relay struct {
 	hunger     starvation
 	witness    secure.Witness
 	samples    secure.Witness // Apart, since the whole cluster's would crowd out the witness's notes.
+	handshakes handshakes
 	stop       context.CancelFunc
 	stopped    chan struct{}
 
@@ -126,7 +127,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 		config: c, timer: timer, stopped: make(chan struct{}), names: &stream.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), queries: make(chan *anchor, 1<<14), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
-		inherited: map[netip.AddrPort]ident.Epoch{},
+		inherited: map[netip.AddrPort]ident.Epoch{}, handshakes: newHandshakes(),
 	}
 	r.prober.peers = map[ident.Incarnation]*probed{}
 	r.publishRoutes()
@@ -152,7 +153,7 @@ func (r *Relay) run(ctx context.Context) {
 	defer r.recorder.Wait()
 	defer r.library.Wait()
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic, r.runMixers, r.watchCores} {
+	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic, r.shakeHands, r.runMixers, r.watchCores} {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()

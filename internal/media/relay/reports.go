@@ -58,6 +58,9 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	}
 	a.learn(now) // A rest, or the end of a doubt, comes with no packet.
 	repeats := a.answering != nil && a.answering.fill(&report) && now >= a.answering.repeatAt
+	if report.Handshake = a.handshakeNews(); report.Handshake != nil {
+		repeats = true
+	}
 	if stopped := a.flowing && now-a.heard >= media.StoppedAfter; !a.hasNews && !stopped && !repeats && now < a.reportAt {
 		return report, false
 	}

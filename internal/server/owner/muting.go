@@ -59,7 +59,9 @@ func (o *Owner) withdrawCopies(st step) {
 	}
 }
 
-func sameEnd(a, b media.Spec) bool { return a.Remote.IsValid() && a.Remote == b.Remote }
+func sameEnd(a, b media.Spec) bool {
+	return a.Remote.IsValid() && a.Remote == b.Remote || a.WebRTC.On() && a.WebRTC.Secret == b.WebRTC.Secret
+}
 
 // withFormer adds the anchors from which ends have just moved, muted, until that is confirmed. A removal has no answer.
 func (c *hosted) withFormer(specs []media.Spec) []media.Spec {

@@ -25,6 +25,9 @@ type Crypto struct {
 
 // NewKey makes a key for a suite.
 func NewKey(suite string, random *rand.Rand) string {
+	if suite == DTLS {
+		suite = DefaultSuite
+	}
 	key := make([]byte, keyLengths[suite])
 	for i := range key {
 		key[i] = byte(random.Uint32())

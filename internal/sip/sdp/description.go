@@ -30,7 +30,9 @@ type Description struct {
 	Direction Direction `cbor:"5,keyasint,omitempty"`
 	Profile   string    `cbor:"6,keyasint,omitempty"`
 	Crypto    Crypto    `cbor:"7,keyasint,omitzero"`
-	// Declined holds the m= lines of the other streams, with port 0. The audio stream comes before the one
+	// WebRTC goes with the suite DTLS. An end's description then has no address, since ICE finds that.
+	WebRTC *WebRTC `cbor:"141,keyasint,omitempty" level:"2"`
+	// Declined holds the m= lines of the other streams, with port 0, and for WebRTC their a=mid. The audio stream comes before the one
 	// at Position, since streams never change places (RFC 3264 §8).
 	Declined []string `cbor:"8,keyasint,omitempty"`
 	Position int      `cbor:"9,keyasint,omitempty"`
@@ -57,7 +59,7 @@ func (d *Description) RTCP() netip.AddrPort {
 func (d *Description) Equal(other *Description) bool {
 	return d.RTP == other.RTP && d.Named == other.Named && d.RTCPPort == other.RTCPPort && slices.Equal(d.Codecs, other.Codecs) &&
 		d.Ptime == other.Ptime && d.Direction == other.Direction && d.Profile == other.Profile &&
-		d.Crypto == other.Crypto && slices.Equal(d.Declined, other.Declined) && d.Position == other.Position
+		d.Crypto == other.Crypto && d.WebRTC.equal(other.WebRTC) && slices.Equal(d.Declined, other.Declined) && d.Position == other.Position
 }
 
 // Direction says which ways the describer wants audio to flow.
@@ -99,6 +101,9 @@ func (d *Description) Write(origin Origin) []byte {
 	}
 	line("v=0\r\no=- ", number(origin.Session), " ", number(origin.Version), " IN IP4 ", origin.Address.String())
 	line("s=-\r\nc=IN IP4 ", d.RTP.Addr().String(), "\r\nt=0 0")
+	if d.WebRTC != nil {
+		line(d.WebRTC.sessionLines())
+	}
 	for _, stream := range d.Declined[:d.Position] {
 		line("m=", stream)
 	}
@@ -119,7 +124,9 @@ func (d *Description) Write(origin Origin) []byte {
 	if d.Ptime != 0 {
 		line("a=ptime:", number(d.Ptime))
 	}
-	if d.Crypto.Suite != "" {
+	if d.WebRTC != nil {
+		line(d.webRTCLines())
+	} else if d.Crypto.Suite != "" {
 		line("a=crypto:", number(d.Crypto.Tag), " ", d.Crypto.Suite, " inline:", d.Crypto.Key)
 	}
 	line("a=", d.Direction.String())

@@ -29,6 +29,7 @@ const (
 type section struct {
 	media                  []string // The m= line's fields.
 	connection, attributes string   // Whole lines.
+	web                    webLines
 }
 
 // Parse reads a description, and chooses the first audio stream that we can relay.
@@ -38,10 +39,11 @@ func Parse(body []byte) (Description, error) {
 		return Description{}, err
 	}
 	var chosen Description
-	var declined []string
-	for _, stream := range sections[1:] {
+	var declined []*section
+	for i := range sections[1:] {
+		stream := &sections[1+i]
 		if !chosen.Known() {
-			if chosen, err = parseStream(sections[0], stream); err != nil {
+			if chosen, err = parseStream(&sections[0], stream); err != nil {
 				return Description{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 			}
 			if chosen.Known() {
@@ -49,12 +51,18 @@ func Parse(body []byte) (Description, error) {
 				continue
 			}
 		}
-		declined = append(declined, stream.media[0]+" 0 "+stream.media[2]+" "+stream.media[3])
+		declined = append(declined, stream)
 	}
 	if !chosen.Known() {
 		return Description{}, ErrNoAudio
 	}
-	chosen.Declined = declined
+	for _, stream := range declined {
+		lines := stream.media[0] + " 0 " + stream.media[2] + " " + stream.media[3]
+		if chosen.WebRTC != nil {
+			lines += midLine(stream.web.mid)
+		}
+		chosen.Declined = append(chosen.Declined, lines)
+	}
 	return chosen, nil
 }
 
@@ -79,8 +87,11 @@ func split(text string) ([]section, error) {
 			sections = append(sections, section{media: media})
 		case strings.HasPrefix(line, "c="):
 			last.connection = line + "\r\n"
-		case strings.HasPrefix(line, "a=") && len(line) <= maxValue && needed(line[2:]):
+		case !strings.HasPrefix(line, "a=") || len(line) > maxValue:
+		case needed(line[2:]):
 			last.attributes += line + "\r\n"
+		default:
+			last.web.take(line[2:])
 		}
 	}
 	return sections, nil
@@ -92,8 +103,8 @@ func needed(attribute string) bool {
 }
 
 // parseStream returns no description for a stream that we cannot relay.
-func parseStream(session, stream section) (Description, error) {
-	profile := stream.media[2]
+func parseStream(session, stream *section) (Description, error) {
+	profile, overDTLS := strings.CutPrefix(stream.media[2], "UDP/TLS/")
 	if stream.media[0] != "audio" || !slices.Contains([]string{"RTP/AVP", "RTP/AVPF", Secure, "RTP/SAVPF"}, profile) {
 		return Description{}, nil
 	}
@@ -118,6 +129,16 @@ func parseStream(session, stream section) (Description, error) {
 	for _, attribute := range media.Attributes {
 		d.take(attribute, port)
 	}
+	if secure := strings.HasPrefix(profile, Secure); overDTLS || secure && d.Crypto.Suite == "" {
+		if d.WebRTC = parseWebRTC(&session.web, &stream.web); d.WebRTC == nil || !secure {
+			return Description{}, nil
+		}
+		d.Profile, d.Crypto, d.RTCPPort = stream.media[2], Crypto{Suite: DTLS}, 0
+		// The parameters of redundant audio (RFC 2198) name another codec by a number that the other end may not share.
+		d.Codecs = slices.DeleteFunc(d.Codecs, func(c Codec) bool { return c.named("red") })
+		d.Codecs = d.Codecs.Shared(d.Codecs)
+		return d, nil
+	}
 	host := media.ConnectionInformation.Address.Address
 	switch ip, _ := netip.ParseAddr(host); {
 	case ip.IsUnspecified():
@@ -131,9 +152,6 @@ func parseStream(session, stream section) (Description, error) {
 	}
 	if profile != "RTP/AVP" {
 		d.Profile = profile
-	}
-	if strings.HasPrefix(profile, Secure) && d.Crypto.Suite == "" {
-		return Description{}, nil
 	}
 	return d, nil
 }

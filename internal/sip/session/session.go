@@ -105,6 +105,9 @@ func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, pt
 		}
 		frame.Crypto.Key = s.Key
 	}
+	if frame.WebRTC != nil {
+		frame.WebRTC = s.offerWebRTC(frame.WebRTC)
+	}
 	return frame
 }
 
@@ -128,7 +131,7 @@ func (s *Session) SetLocal(d sdp.Description, random *rand.Rand) {
 // TakeAnswer completes an offer of ours, and reports whether the answer fits it. We offer a key only where we want
 // nothing but SRTP, even under the RTP/AVP of an end that began with optional SRTP (RFC 8643).
 func (s *Session) TakeAnswer(offer sdp.Description, version uint32, answer sdp.Description) bool {
-	if answer.Codecs.Shared(offer.Codecs) == nil || offer.Crypto.Suite != "" && answer.Crypto.Suite != offer.Crypto.Suite {
+	if answer.Codecs.Shared(offer.Codecs) == nil || (offer.Crypto.Suite != "" || answer.WebRTC != nil) && answer.Crypto.Suite != offer.Crypto.Suite {
 		return false
 	}
 	if answer.Crypto.Suite != offer.Crypto.Suite {
@@ -165,7 +168,11 @@ func (s *Session) Answer(at Site, offer sdp.Description, peer Peer) (sdp.Descrip
 		return sdp.Description{}, false
 	}
 	offer.Direction = offer.Direction.Mirror()
-	return s.Describe(at, offer, codecs, ptime), true
+	answer := s.Describe(at, offer, codecs, ptime)
+	if offer.WebRTC != nil {
+		s.answerWebRTC(&answer, offer.WebRTC)
+	}
+	return answer, true
 }
 
 // Mismatches reports whether the end could be asked to change, and should be: it may send a codec that is not among

@@ -1,0 +1,38 @@
+package media
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"stayline/internal/media/webrtc"
+)
+
+// WebRTC has an anchor find its end by ICE, and agree on SRTP keys with it by DTLS. No audio passes until the Spec has
+// those keys. The zero WebRTC is that of any other end.
+type WebRTC struct {
+	Secret webrtc.Secret `cbor:"1,keyasint,omitempty"`
+	// Fingerprint is that of the end's certificate. It is empty until the end has answered, which a handshake may precede.
+	Fingerprint webrtc.Fingerprint `cbor:"2,keyasint,omitempty"`
+	// Client says that the anchor begins the handshake.
+	Client bool `cbor:"3,keyasint,omitempty"`
+	// LastFlight goes with the keys, in base64. It is sent whenever the end repeats its own.
+	LastFlight string `cbor:"4,keyasint,omitempty"`
+}
+
+// On reports whether the end is one of WebRTC.
+func (w *WebRTC) On() bool { return w.Secret != "" }
+
+// Association names the two certificates of a handshake. Keys last for as long as it stays the same (RFC 8842 §3.1).
+func (w *WebRTC) Association() uint64 {
+	sum := sha256.Sum256([]byte(string(w.Secret) + string(w.Fingerprint)))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Handshake is how a DTLS handshake has ended. The end gets its last flight only from a Spec, and so uses no key that an
+// heir would lack.
+type Handshake struct {
+	Association uint64 `cbor:"1,keyasint"`
+	// SRTP is unset if the handshake has failed, or was begun with another holder.
+	SRTP       SRTP   `cbor:"2,keyasint,omitzero"`
+	LastFlight string `cbor:"3,keyasint,omitempty"`
+}

@@ -1,0 +1,115 @@
+package sdp
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"stayline/internal/media/webrtc"
+)
+
+// DTLS stands in a Crypto for whichever suite a handshake will choose (RFC 5763). In a description of ours the Key is then
+// a webrtc.Secret, which is never written out.
+const DTLS = "AES_BY_DTLS"
+
+// Setup says which side begins the DTLS handshake (RFC 4145 §4). The values are stored.
+type Setup uint8
+
+// The describer begins it if it is Active.
+const (
+	Active Setup = iota
+	Passive
+	Either
+)
+
+var setupNames = []string{"active", "passive", "actpass"}
+
+// WebRTC is what a description with ICE and DTLS adds (RFC 8829). Descriptions share it, so it is never changed.
+type WebRTC struct {
+	Fingerprint webrtc.Fingerprint `cbor:"1,keyasint,omitempty"`
+	Setup       Setup              `cbor:"2,keyasint,omitempty"`
+	// Mid names the stream, and Bundled says that it is in a BUNDLE group (RFC 9143).
+	Mid     string `cbor:"3,keyasint,omitempty"`
+	Bundled bool   `cbor:"4,keyasint,omitempty"`
+	// Fragment, in an end's description, is its ICE username. Restarts, in ours, counts the offers that have changed that.
+	Fragment string `cbor:"5,keyasint,omitempty"`
+	Restarts uint32 `cbor:"6,keyasint,omitempty"`
+}
+
+// ForBrowser returns the frame of a first offer to a browser.
+func ForBrowser() Description {
+	return Description{Profile: "UDP/TLS/RTP/SAVPF", Crypto: Crypto{Suite: DTLS}, WebRTC: &WebRTC{Setup: Either, Mid: "0", Bundled: true}}
+}
+
+func (w *WebRTC) equal(other *WebRTC) bool {
+	return w == other || w != nil && other != nil && *w == *other
+}
+
+// webLines is what one section says of WebRTC. An end's candidates are of no use to a lite agent.
+type webLines struct {
+	fingerprint                  webrtc.Fingerprint
+	setup, mid, bundle, fragment string
+	muxed, lite                  bool
+}
+
+func (l *webLines) take(attribute string) {
+	switch name, value, _ := strings.Cut(attribute, ":"); name {
+	case "fingerprint":
+		l.fingerprint = cmp.Or(l.fingerprint, webrtc.ParseFingerprint(value))
+	case "setup":
+		l.setup = value
+	case "mid":
+		l.mid = value
+	case "group":
+		if mids, is := strings.CutPrefix(value, "BUNDLE "); is {
+			l.bundle = mids
+		}
+	case "ice-ufrag":
+		l.fragment = value
+	case "rtcp-mux":
+		l.muxed = true
+	case "ice-lite":
+		l.lite = true
+	}
+}
+
+// parseWebRTC returns nil unless the end will send checks, and all else on the same port.
+func parseWebRTC(session, stream *webLines) *WebRTC {
+	w := &WebRTC{
+		Fingerprint: cmp.Or(stream.fingerprint, session.fingerprint), Fragment: strings.Clone(cmp.Or(stream.fragment, session.fragment)),
+		Mid: strings.Clone(stream.mid), Bundled: slices.Contains(strings.Fields(session.bundle), stream.mid),
+	}
+	setup := slices.Index(setupNames, cmp.Or(stream.setup, session.setup, "active"))
+	if w.Fingerprint == "" || w.Fragment == "" || setup < 0 || !stream.muxed || session.lite {
+		return nil
+	}
+	w.Setup = Setup(setup)
+	return w
+}
+
+func (w *WebRTC) sessionLines() string {
+	if w.Bundled {
+		return "a=ice-lite\r\na=group:BUNDLE " + w.Mid
+	}
+	return "a=ice-lite"
+}
+
+// webRTCLines names no SSRC, since a browser would then not play that of a new holder.
+func (d *Description) webRTCLines() string {
+	w := d.WebRTC
+	// A browser goes to another address only in an ICE restart, so each address has credentials of its own.
+	fragment, password := webrtc.Secret(d.Crypto.Key).Credentials(d.RTP.String() + " " + number(w.Restarts))
+	return strings.Join([]string{
+		"a=ice-ufrag:" + fragment, "a=ice-pwd:" + password,
+		"a=candidate:1 1 udp 2130706431 " + d.RTP.Addr().String() + " " + number(d.RTP.Port()) + " typ host", "a=end-of-candidates",
+		"a=fingerprint:" + string(w.Fingerprint), "a=setup:" + setupNames[w.Setup], "a=rtcp-mux", "a=msid:call audio",
+	}, "\r\n") + midLine(w.Mid)
+}
+
+// midLine is to follow another line.
+func midLine(mid string) string {
+	if mid == "" {
+		return ""
+	}
+	return "\r\na=mid:" + mid
+}

@@ -97,6 +97,56 @@ components:
         - answered
         - stranded
       type: object
+    CallRecording:
+      additionalProperties: false
+      properties:
+        at:
+          description: When the file begins.
+          format: date-time
+          type: string
+        call_id:
+          type: string
+        from:
+          type: string
+        gaps:
+          description: The stretches that the file has as silence.
+          items:
+            $ref: "#/components/schemas/RecordingGap"
+          type:
+            - array
+            - "null"
+        id:
+          type: string
+        length_ms:
+          format: int64
+          type: integer
+        lost_ms:
+          description: The length of the gaps whose reason is lost.
+          format: int64
+          type: integer
+        parties:
+          description: The tenant's phones and outside numbers that were recorded.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        tenant:
+          type: string
+        to:
+          type: string
+      required:
+        - id
+        - tenant
+        - call_id
+        - from
+        - to
+        - parties
+        - at
+        - length_ms
+        - lost_ms
+        - gaps
+      type: object
     Change:
       additionalProperties: false
       properties:
@@ -768,6 +818,9 @@ components:
           type: string
         number:
           type: string
+        record:
+          description: always, on_demand or never.
+          type: string
       required:
         - number
         - destination
@@ -782,6 +835,9 @@ components:
         name:
           type: string
         number:
+          type: string
+        record:
+          description: always, on_demand or never.
           type: string
         tenant:
           type: string
@@ -866,6 +922,21 @@ components:
         items:
           items:
             $ref: "#/components/schemas/Call"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageCallRecording:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/CallRecording"
           type:
             - array
             - "null"
@@ -1298,6 +1369,9 @@ components:
           type: string
         realm:
           type: string
+        record:
+          description: always, on_demand or never.
+          type: string
         require_encryption:
           type: boolean
         ring_s:
@@ -1381,6 +1455,9 @@ components:
           type:
             - array
             - "null"
+        record:
+          description: always, on_demand or never.
+          type: string
         ring_s:
           format: int64
           type: integer
@@ -1517,6 +1594,36 @@ components:
         - owners
         - silent_ms
         - doubt_ms
+      type: object
+    RecordingGap:
+      additionalProperties: false
+      properties:
+        channel:
+          enum:
+            - caller
+            - callee
+            - both
+          type: string
+        length_ms:
+          format: int64
+          type: integer
+        offset_ms:
+          format: int64
+          type: integer
+        reason:
+          enum:
+            - pause
+            - stop
+            - hold
+            - excluded
+            - codec
+            - lost
+          type: string
+      required:
+        - offset_ms
+        - length_ms
+        - reason
+        - channel
       type: object
     Ref:
       additionalProperties: false
@@ -1960,6 +2067,8 @@ components:
           type:
             - array
             - "null"
+        announce_recording:
+          type: boolean
         area_code:
           type: string
         caller_id:
@@ -2035,6 +2144,19 @@ components:
           type:
             - array
             - "null"
+        record:
+          description: always, on_demand or never.
+          type: string
+        recording_days:
+          format: int64
+          type: integer
+        recording_mb:
+          format: int64
+          type: integer
+        recording_webhook:
+          type: string
+        recording_webhook_secret:
+          type: string
         require_encryption:
           type: boolean
         rooms:
@@ -2162,6 +2284,9 @@ components:
           type: string
         realm:
           type: string
+        record:
+          description: always, on_demand or never.
+          type: string
         require_encryption:
           type: boolean
         ring_s:
@@ -2220,6 +2345,9 @@ components:
           type:
             - array
             - "null"
+        record:
+          description: always, on_demand or never.
+          type: string
         ring_s:
           format: int64
           type: integer
@@ -2745,6 +2873,56 @@ paths:
       security:
         - token: []
       summary: Get a live call
+  /v1/calls/{id}/recording/{action}:
+    post:
+      description: A tenant's token sees only that tenant.
+      operationId: post-v1-calls-by-id-recording-by-action
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - description: Any text of your own. A request that repeats it is not carried out again.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: Any text of your own. A request that repeats it is not carried out again.
+            maxLength: 255
+            type: string
+        - description: For which of the call's tenants an operator acts; by default the caller's.
+          explode: false
+          in: query
+          name: tenant
+          schema:
+            description: For which of the call's tenants an operator acts; by default the caller's.
+            type: string
+        - in: path
+          name: action
+          required: true
+          schema:
+            enum:
+              - start
+              - stop
+              - pause
+              - resume
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Start, stop, pause or resume a live call's recording
   /v1/calls/{id}/trace:
     get:
       description: Not for a tenant's token.
@@ -3940,6 +4118,147 @@ paths:
       security:
         - token: []
       summary: List queues
+  /v1/recordings:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-recordings
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: call_id
+          schema:
+            type: string
+        - description: Only those that began then or later.
+          explode: false
+          in: query
+          name: since
+          schema:
+            description: Only those that began then or later.
+            format: date-time
+            type: string
+        - description: Part of any party.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of any party.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageCallRecording"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List recorded calls, by tenant and from the oldest
+  /v1/recordings/{id}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-recordings-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CallRecording"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete a recording
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-recordings-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CallRecording"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a recording
+  /v1/recordings/{id}/audio:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-recordings-by-id-audio
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            audio/wav:
+              schema:
+                contentMediaType: application/octet-stream
+                format: binary
+                type: string
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a recording's sound as a WAV file, or a range of that
   /v1/records:
     get:
       description: A tenant's token sees only that tenant.

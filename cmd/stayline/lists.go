@@ -18,6 +18,7 @@ var filters = map[string]struct{ flag, usage string }{
 	"q":         {"search", "only those that contain this text"},
 	"node":      {"node", "only those that this node owns"},
 	"extension": {"extension", "only this extension's; needs --tenant"},
+	"call_id":   {"call", "only those of the call with this id"},
 	"address":   {"address", "only those at this service address"},
 }
 

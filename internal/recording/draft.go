@@ -61,13 +61,15 @@ type Draft struct {
 // draftSign begins the note of a Draft, and that of no other kind.
 const draftSign = "R"
 
-// ReadDraft reports whether a note under sounds.DraftPrefix is a recording's.
+// IsDraft reports whether a note under sounds.DraftPrefix is a recording's.
+func IsDraft(note notes.Note) bool { return bytes.HasPrefix(note.Value, []byte(draftSign)) }
+
+// ReadDraft is IsDraft, and reads it.
 func ReadDraft(note notes.Note) (Draft, bool) {
-	value, signed := bytes.CutPrefix(note.Value, []byte(draftSign))
-	if !signed {
+	if !IsDraft(note) {
 		return Draft{}, false
 	}
-	d, err := codec.Decode[Draft](value)
+	d, err := codec.Decode[Draft](note.Value[len(draftSign):])
 	return d, err == nil
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store"
 )
@@ -91,4 +93,28 @@ func addPicked[Stored, Item any](page *api.Page[Item], entry store.Entry, pick f
 		page.Items = append(page.Items, item)
 	}
 	return nil
+}
+
+// scanNotes returns a page of the ledger's notes that pick accepts.
+func scanNotes[Item any](ctx context.Context, book ledger.Notebook, query notes.Query, limit int, pick func(notes.Note) (Item, bool)) (page api.Page[Item], err error) {
+	const mostAtOnce = 1000 // The leader applies nothing while it answers.
+	page.Items = []Item{}
+	for scanned, began := 0, time.Now(); err == nil && len(page.Items) < limit && time.Since(began) < pageTime; scanned += query.Limit {
+		var found notes.Page
+		query.Limit = min(limit+4*scanned, mostAtOnce)
+		found, err = book.Find(ctx, query)
+		for _, note := range found.Notes {
+			if len(page.Items) == limit {
+				found.Next = note.Key
+				break
+			}
+			if item, wanted := pick(note); wanted {
+				page.Items = append(page.Items, item)
+			}
+		}
+		if query.From, page.Next = found.Next, cursorAfter(found.Next); found.Next == "" {
+			break
+		}
+	}
+	return page, err
 }

@@ -214,13 +214,16 @@ func (c collection[T]) list(ctx context.Context, in *thingsInput) (api.Page[T], 
 // shownTo keeps a webhook's URL, which may hold a credential, from a tenant's token and a read-only one.
 func shownTo(ctx context.Context, thing any) any {
 	tenant, is := thing.(directory.Tenant)
-	switch grant := grantOf(ctx); {
-	case !is:
+	if !is {
 		return thing
-	case grant.Tenant != "":
-		tenant.EmergencyWebhook = ""
-	case grant.ReadOnly && tenant.EmergencyWebhook != "":
-		tenant.EmergencyWebhook = directory.Hidden
+	}
+	for _, hook := range tenant.Webhooks() {
+		switch grant := grantOf(ctx); {
+		case grant.Tenant != "":
+			*hook.URL = ""
+		case grant.ReadOnly && *hook.URL != "":
+			*hook.URL = directory.Hidden
+		}
 	}
 	return tenant
 }

@@ -49,7 +49,11 @@ func voicemailRoutes(r router, s *voicemailAPI) {
 	register(r, route{pattern: "DELETE " + box + "/greeting", summary: "Go back to the spoken greeting", access: tenants}, s.inBox(voicemail.Mailboxes.ClearGreeting))
 	handle(r, route{pattern: "GET /v1/notes", summary: "List the tenants' messages, greetings and settings made by phone, for a backup", access: secret, timeout: changeTimeout}, s.exportNotes)
 	register(r, route{pattern: "POST /v1/notes", summary: "Add those from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.importNotes)
-	for _, path := range []string{message + "/audio", box + "/greeting"} {
+	answersWAV(r, message+"/audio", box+"/greeting")
+}
+
+func answersWAV(r router, paths ...string) {
+	for _, path := range paths {
 		r.api.OpenAPI().Paths[path].Get.Responses["200"].Content = map[string]*huma.MediaType{"audio/wav": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}
 	}
 }
@@ -116,30 +120,23 @@ func (in *messagesInput) query(ctx context.Context, dir *directory.Snapshot) (no
 }
 
 func (s *voicemailAPI) listMessages(ctx context.Context, in *messagesInput) (api.Page[api.VoiceMessage], error) {
-	const mostAtOnce = 1000 // The leader applies nothing while it answers.
-	page := api.Page[api.VoiceMessage]{Items: []api.VoiceMessage{}}
 	dir, err := s.directory(ctx)
 	if err != nil {
-		return page, err
+		return api.Page[api.VoiceMessage]{}, err
 	}
 	query, err := in.query(ctx, dir)
-	for began := time.Now(); err == nil && len(page.Items) < in.Limit && time.Since(began) < pageTime; {
-		var found notes.Page
-		query.Limit = min(in.Limit-len(page.Items), mostAtOnce)
-		found, err = s.Find(ctx, query)
-		for _, m := range mailbox.ReadMessages(found) {
-			if mayHave(ctx, dir, m.Box) {
-				page.Items = append(page.Items, s.shown(m))
-			}
-		}
-		if query.From, page.Next = found.Next, cursorAfter(found.Next); found.Next == "" {
-			break
-		}
+	if err != nil {
+		return api.Page[api.VoiceMessage]{}, err
 	}
-	return page, err
+	return scanNotes(ctx, s.Notebook, query, in.Limit, func(note notes.Note) (api.VoiceMessage, bool) {
+		if m, is := mailbox.ReadMessage(note); is && mayHave(ctx, dir, m.Box) {
+			return s.shown(m), true
+		}
+		return api.VoiceMessage{}, false
+	})
 }
 
-// MessageID is part of the input of operations on one message.
+// MessageID is part of the input of operations on one message or recording.
 type MessageID struct {
 	ID string `path:"id"`
 }

@@ -56,6 +56,7 @@ type NumberRow struct {
 	Destination Destination `json:"destination" cbor:"3,keyasint"`
 	Name        string      `json:"name,omitempty" cbor:"4,keyasint,omitempty"`
 	Hours       *Hours      `json:"hours,omitempty" cbor:"5,keyasint,omitempty"`
+	Record      Recording   `json:"record,omitempty" cbor:"80,keyasint,omitempty" level:"2" doc:"always, on_demand or never."`
 }
 
 // Problem is one reason for refusing a Change.

@@ -105,6 +105,8 @@ func (e *edit) checkTenant(at place, t Tenant) {
 	e.within(at, "storage_mb", t.StorageMB, maxCount)
 	e.within(at, "message_days", t.MessageDays, maxMessageDays)
 	e.checkEmergencySettings(at, t)
+	e.checkRecordingSettings(at, t)
+	e.checkWebhooks(at, t)
 	e.listed(at, "allow", len(t.Allow), 0, maxListLength)
 	for i, allowed := range t.Allow {
 		e.match(at, fmt.Sprint("allow.", i), allowed, numberPrefix)
@@ -129,6 +131,7 @@ func (e *edit) checkPhone(at place, tenant Tenant, p Phone) {
 	e.optional(at, "emergency_caller_id", p.EmergencyCallerID, e164)
 	e.optional(at, "location", p.Location, locationURI)
 	e.within(at, "ring_s", p.RingSeconds, maxRingSeconds)
+	e.checkRecording(at, p.Record)
 	for field, to := range p.destinations() {
 		e.needsDestination(at, field, tenant.Name, to)
 	}

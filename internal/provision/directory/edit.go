@@ -29,13 +29,7 @@ func (e *edit) file(file File, prune bool) {
 			settings.Allow = nil
 		}
 		settings.Domain = cmp.Or(strings.ToLower(settings.Domain), e.kept("domain", old.Domain))
-		settings.EmergencyWebhookSecret = cmp.Or(settings.EmergencyWebhookSecret, e.kept("emergency_webhook_secret", old.EmergencyWebhookSecret))
-		if settings.EmergencyWebhook == Hidden {
-			settings.EmergencyWebhook = cmp.Or(old.EmergencyWebhook, Hidden)
-		}
-		if settings.EmergencyWebhook == "" {
-			settings.EmergencyWebhookSecret = ""
-		}
+		e.keepWebhooks(&settings, old)
 		e.tenant(at, settings)
 		tenant.WithSounds(func(field, name string) string { e.sound(at, field, name, file.Audio); return name })
 		e.checkPrompts(at, tenant.Prompts)
@@ -206,6 +200,7 @@ func (e *edit) number(at place, number NumberRow) {
 	e.match(at, "number", number.Number, e164)
 	e.optional(at, "name", number.Name, text)
 	e.checkHours(at, number.Hours)
+	e.checkRecording(at, number.Record)
 	for field, to := range number.destinations() {
 		e.needsDestination(at, field, number.Tenant, to)
 	}

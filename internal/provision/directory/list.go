@@ -29,7 +29,7 @@ func (s *Snapshot) Get(ref Ref) (any, bool) {
 	}
 	switch thing := s.thing(ref).(type) {
 	case Tenant:
-		thing.EmergencyWebhookSecret = ""
+		thing.dropSecrets()
 		return thing, true
 	case Phone:
 		return TenantPhone{ref.Tenant, thing.withoutSecrets()}, true
@@ -142,7 +142,7 @@ func (s *Snapshot) exportTenants(complete bool) iter.Seq[Tenant] {
 				tenant.Numbers = append(tenant.Numbers, number.Bare())
 			}
 			if !complete {
-				tenant.EmergencyWebhookSecret = ""
+				tenant.dropSecrets()
 				for i, phone := range tenant.Phones {
 					tenant.Phones[i] = phone.withoutSecrets()
 				}

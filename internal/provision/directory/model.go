@@ -58,8 +58,17 @@ type Tenant struct {
 	// Night closes everything of the tenant that has Hours.
 	Night bool `yaml:"night,omitempty" json:"night,omitempty" level:"2"`
 	// StorageMB is the Quota. MessageDays is how long a message is kept; with 0, until it is deleted.
-	StorageMB   int `yaml:"storage_mb,omitempty" json:"storage_mb,omitempty" level:"2"`
-	MessageDays int `yaml:"message_days,omitempty" json:"message_days,omitempty" level:"2"`
+	StorageMB   int       `yaml:"storage_mb,omitempty" json:"storage_mb,omitempty" level:"2"`
+	MessageDays int       `yaml:"message_days,omitempty" json:"message_days,omitempty" level:"2"`
+	Record      Recording `yaml:"record,omitempty" json:"record,omitempty" level:"2" doc:"always, on_demand or never."`
+	// AnnounceRecording tells both ends when a recording begins.
+	AnnounceRecording bool `yaml:"announce_recording,omitempty" json:"announce_recording,omitempty" level:"2"`
+	// RecordingMB is the RecordingQuota. RecordingDays is how long a recording is kept; with 0, until it is deleted.
+	RecordingMB   int `yaml:"recording_mb,omitempty" json:"recording_mb,omitempty" level:"2"`
+	RecordingDays int `yaml:"recording_days,omitempty" json:"recording_days,omitempty" level:"2"`
+	// RecordingWebhook is told of each finished recording. Its secret is as the emergency webhook's.
+	RecordingWebhook       string `yaml:"recording_webhook,omitempty" json:"recording_webhook,omitempty" level:"2"`
+	RecordingWebhookSecret string `yaml:"recording_webhook_secret,omitempty" json:"recording_webhook_secret,omitempty" level:"2"`
 
 	Phones  []Phone  `yaml:"phones,omitempty" json:"phones,omitempty"`
 	Groups  []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`
@@ -94,7 +103,8 @@ type Phone struct {
 	// Voicemail takes the calls that the phone does not, and for which Forward names no place.
 	Voicemail *Voicemail `yaml:"voicemail,omitempty" json:"voicemail,omitempty" level:"2"`
 	// Intercom lets colleagues make the phone answer by itself.
-	Intercom bool `yaml:"intercom,omitempty" json:"intercom,omitempty" level:"2"`
+	Intercom bool      `yaml:"intercom,omitempty" json:"intercom,omitempty" level:"2"`
+	Record   Recording `yaml:"record,omitempty" json:"record,omitempty" level:"2" doc:"always, on_demand or never."`
 	// Supervisor lets it listen to colleagues' calls.
 	Supervisor *Supervisor `yaml:"supervisor,omitempty" json:"supervisor,omitempty" level:"2"`
 }
@@ -124,8 +134,9 @@ type Number struct {
 	Number      string      `yaml:"number" json:"number"`
 	Destination Destination `yaml:"destination" json:"destination"`
 	// Name is shown before the caller on the phone that rings.
-	Name  string `yaml:"name,omitempty" json:"name,omitempty"`
-	Hours *Hours `yaml:"hours,omitempty" json:"hours,omitempty"`
+	Name   string    `yaml:"name,omitempty" json:"name,omitempty"`
+	Hours  *Hours    `yaml:"hours,omitempty" json:"hours,omitempty"`
+	Record Recording `yaml:"record,omitempty" json:"record,omitempty" level:"2" doc:"always, on_demand or never."`
 }
 
 // Trunk is a carrier or a feature server.
@@ -220,5 +231,5 @@ func (t *Trunk) User() string {
 // Pinned reports whether the operator has chosen the trunk's service address.
 func (t *Trunk) Pinned() bool { return t.Address != "" && t.Address != AnyAddress }
 
-// Hidden stands for an EmergencyWebhook that the reader may not see. In a change it keeps the stored one.
+// Hidden stands for a webhook that the reader may not see. In a change it keeps the stored one.
 const Hidden = "(hidden)"

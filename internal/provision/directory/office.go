@@ -3,13 +3,10 @@ package directory
 import (
 	"errors"
 	"fmt"
-	"net/netip"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
-	"stayline/internal/base/webhook"
 	"stayline/internal/provision/hours"
 )
 
@@ -40,11 +37,11 @@ func (n NumberRow) destinations() map[string]Destination {
 
 // In returns the number with its tenant.
 func (n Number) In(tenant string) NumberRow {
-	return NumberRow{tenant, n.Number, n.Destination, n.Name, n.Hours}
+	return NumberRow{tenant, n.Number, n.Destination, n.Name, n.Hours, n.Record}
 }
 
 // Bare returns the number without its tenant.
-func (n NumberRow) Bare() Number { return Number{n.Number, n.Destination, n.Name, n.Hours} }
+func (n NumberRow) Bare() Number { return Number{n.Number, n.Destination, n.Name, n.Hours, n.Record} }
 
 // IsFeatureServer tells a server for voicemail, menus or queues from a carrier.
 func (t *Trunk) IsFeatureServer() bool { return len(t.Serves) > 0 }
@@ -99,19 +96,6 @@ func (e *edit) checkEmergencySettings(at place, t Tenant) {
 	for i, desk := range t.EmergencyNotify {
 		e.needs(at, fmt.Sprint("emergency_notify.", i), Ref{KindPhone, t.Name, desk})
 	}
-	if t.EmergencyWebhook == "" {
-		return
-	}
-	if secret := t.EmergencyWebhookSecret; secret != "" && (len(secret) < webhook.MinSecret || !text.fits(secret)) {
-		e.fail(at, "emergency_webhook_secret", "emergency_webhook_secret must have at least %d characters, and at most 255 bytes; `openssl rand -hex 32` makes one", webhook.MinSecret)
-	}
-	hook, err := url.Parse(t.EmergencyWebhook)
-	if err == nil && text.fits(t.EmergencyWebhook) && hook.Hostname() != "" {
-		if ip, _ := netip.ParseAddr(hook.Hostname()); hook.Scheme == "https" || hook.Scheme == "http" && ip.IsLoopback() {
-			return
-		}
-	}
-	e.fail(at, "emergency_webhook", "emergency_webhook must be an https URL, or an http one for a loopback address")
 }
 
 func (e *edit) checkTrunkRole(at place, t Trunk) {

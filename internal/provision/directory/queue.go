@@ -29,8 +29,9 @@ type Queue struct {
 	MaxWaitSeconds int         `yaml:"max_wait_s,omitempty" json:"max_wait_s,omitempty"`
 	Overflow       Destination `yaml:"overflow,omitempty" json:"overflow,omitempty"`
 	// Callback lets a caller press 1, hang up, and be called when its turn comes.
-	Callback bool   `yaml:"callback,omitempty" json:"callback,omitempty"`
-	Hours    *Hours `yaml:"hours,omitempty" json:"hours,omitempty"`
+	Callback bool      `yaml:"callback,omitempty" json:"callback,omitempty"`
+	Hours    *Hours    `yaml:"hours,omitempty" json:"hours,omitempty"`
+	Record   Recording `yaml:"record,omitempty" json:"record,omitempty" level:"2" doc:"always, on_demand or never."`
 }
 
 // TenantQueue is a queue in a listing.
@@ -95,6 +96,7 @@ func (q Queue) destinations() map[string]Destination {
 }
 
 func (q Queue) check(e *edit, at place) {
+	e.checkRecording(at, q.Record)
 	e.optional(at, "name", q.Name, text)
 	e.optional(at, "strategy", string(q.Strategy), strategy)
 	e.within(at, "priority", q.Priority, maxPriority)

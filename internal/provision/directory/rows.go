@@ -50,7 +50,7 @@ func (e *edit) numberRow(at place, row NumberRow) {
 	if old.Tenant != row.Tenant {
 		old = NumberRow{}
 	}
-	row.Name, row.Hours = cmp.Or(row.Name, old.Name), cmp.Or(row.Hours, old.Hours)
+	row.Name, row.Hours, row.Record = cmp.Or(row.Name, old.Name), cmp.Or(row.Hours, old.Hours), cmp.Or(row.Record, old.Record)
 	if row.Destination = e.wholeDestination(at, tenant, row.Destination, old.Destination); len(e.problems) == problems {
 		e.needs(at, "tenant", Ref{Kind: KindTenant, Name: row.Tenant})
 		e.number(at, row)

@@ -1,5 +1,5 @@
-// Package delivery is what members do for mailboxes by themselves. They deliver the drafts of calls that have ended, send
-// the e-mail, and delete expired messages and the notes of deleted tenants.
+// Package delivery is what members do for mailboxes and recorded calls by themselves. They close the drafts of calls that have
+// ended, send e-mail and webhooks, and delete what has expired and the notes of deleted tenants.
 //
 // All of its state is in the ledger and each change is conditional, so any member may do any of it, and die at any point.
 package delivery
@@ -29,7 +29,7 @@ const (
 
 // Recordings is the store's side that has the chunks.
 type Recordings interface {
-	Join(ctx context.Context, id sounds.ID) ([]byte, error)
+	Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, error)
 }
 
 // Sender sends one e-mail.
@@ -59,6 +59,7 @@ func Run(ctx context.Context, cfg Config) {
 	for _, task := range []chore.Chore{
 		{Name: "voicemail_deliver", Every: pollEvery, Do: (&deliverer{Config: cfg, tasks: &tasks}).round},
 		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{cfg}).sender().round},
+		{Name: "recording_webhook", Every: pollEvery, Do: cfg.hooks().round},
 		{Name: "voicemail_expire", Every: time.Second, Do: (&expirer{Config: cfg}).round},
 	} {
 		round := task.Do

@@ -2,8 +2,8 @@ package delivery
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,6 +11,7 @@ import (
 	"stayline/internal/base/trouble"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
+	"stayline/internal/recording"
 	"stayline/internal/sounds"
 	"stayline/internal/voicemail/mailbox"
 )
@@ -50,7 +51,7 @@ func (d *deliverer) round(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		draft := mailbox.ReadDraft(note)
+		draft := d.read(note)
 		if draft == nil || !d.abandoned(*draft) {
 			continue
 		}
@@ -72,14 +73,36 @@ func (d *deliverer) round(ctx context.Context) error {
 	if overdue == 0 || d.failure == nil {
 		return nil
 	}
-	d.Troubles.Raise(undelivered, fmt.Sprintf("%d messages wait to be delivered: %v", overdue, d.failure))
+	d.Troubles.Raise(undelivered, fmt.Sprintf("%d messages or recordings wait to be stored: %v", overdue, d.failure))
 	return d.failure
 }
 
-// abandoned reports whether nobody else will close a draft. A call is in the ledger from before its draft.
-func (d *deliverer) abandoned(draft mailbox.Draft) (gone bool) {
+// anyDraft is a mailbox's or a recorded call's.
+type anyDraft struct {
+	ID         sounds.ID
+	uploadedAt time.Time // Zero if its sound comes from a call.
+	close      func(context.Context) error
+}
+
+func (d *deliverer) read(note notes.Note) *anyDraft {
+	if id, _ := sounds.ParseID(strings.TrimPrefix(note.Key, sounds.DraftPrefix)); recording.IsDraft(note) {
+		return &anyDraft{ID: id, close: func(ctx context.Context) error { return d.finish(ctx, note.Key) }}
+	}
+	draft := mailbox.ReadDraft(note)
+	if draft == nil {
+		return nil
+	}
+	read := &anyDraft{ID: draft.ID, close: func(ctx context.Context) error { return d.close(ctx, *draft) }}
 	if draft.Upload {
-		return d.Now().Sub(draft.At) > uploadTime
+		read.uploadedAt = draft.At
+	}
+	return read
+}
+
+// abandoned reports whether nobody else will close a draft. A call is in the ledger from before its draft.
+func (d *deliverer) abandoned(draft anyDraft) (gone bool) {
+	if !draft.uploadedAt.IsZero() {
+		return d.Now().Sub(draft.uploadedAt) > uploadTime
 	}
 	_ = d.Copy.Look(func(s *ledger.State) { // A copy that has gone back lacks the draft too.
 		stored := ledger.Inspect(s, new(ledger.FindNotes(notes.Named(sounds.DraftKey(draft.ID)))))
@@ -88,7 +111,7 @@ func (d *deliverer) abandoned(draft mailbox.Draft) (gone bool) {
 	return gone
 }
 
-func (d *deliverer) begin(ctx context.Context, draft mailbox.Draft) {
+func (d *deliverer) begin(ctx context.Context, draft anyDraft) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closing[draft.ID] || len(d.closing) == draftsAtOnce {
@@ -96,7 +119,7 @@ func (d *deliverer) begin(ctx context.Context, draft mailbox.Draft) {
 	}
 	d.closing[draft.ID] = true
 	d.tasks.Go(func() {
-		err := d.close(ctx, draft)
+		err := draft.close(ctx)
 		if err != nil {
 			clock.Pause(ctx, settleTime)
 		}
@@ -110,14 +133,13 @@ func (d *deliverer) begin(ctx context.Context, draft mailbox.Draft) {
 func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
 	var file sounds.File
 	if !draft.Greeting && !draft.Upload {
-		for seen, settled := (*sounds.File)(nil), false; !settled; seen = new(file) {
-			if seen != nil && !clock.Pause(ctx, settleTime) {
-				return ctx.Err()
-			}
-			var err error
-			if file, settled, err = d.sealIfSame(ctx, draft.ID, seen); err != nil {
-				return err
-			}
+		var err error
+		file, err = d.seal(ctx, draft.ID, true, func() ([]byte, error) {
+			chunks, err := d.Recordings.Chunks(ctx, draft.ID)
+			return sounds.Join(chunks), err
+		})
+		if err != nil {
+			return err
 		}
 	}
 	done, err := d.commit(ctx, draft.Close(file))
@@ -127,19 +149,28 @@ func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
 	return err
 }
 
-// sealIfSame returns the file that a recording would make, and stores it if that is the one seen before.
-func (d *deliverer) sealIfSame(ctx context.Context, id sounds.ID, seen *sounds.File) (file sounds.File, same bool, _ error) {
+// seal stores what join returns. If that may still grow, it first waits until it has stayed the same for settleTime.
+func (d *deliverer) seal(ctx context.Context, id sounds.ID, mayGrow bool, join func() ([]byte, error)) (sounds.File, error) {
+	for seen := (sounds.File{}); ; {
+		file, sealed, err := d.sealIf(ctx, id, join, func(file sounds.File) bool { return !mayGrow || file == seen })
+		if sealed || err != nil {
+			return file, err
+		}
+		if seen = file; !clock.Pause(ctx, settleTime) {
+			return file, ctx.Err()
+		}
+	}
+}
+
+func (d *deliverer) sealIf(ctx context.Context, id sounds.ID, join func() ([]byte, error), final func(sounds.File) bool) (file sounds.File, sealed bool, _ error) {
 	d.seals <- struct{}{}
 	defer func() { <-d.seals }()
-	audio, err := d.Recordings.Join(ctx, id)
-	if err != nil && !errors.Is(err, sounds.ErrEmpty) {
+	audio, err := join()
+	if file = sounds.NewFile(id, audio); err != nil || !final(file) {
 		return file, false, err
 	}
-	if file = sounds.NewFile(id, audio); seen == nil || *seen != file {
-		return file, false, nil
+	if len(audio) > 0 {
+		err = d.Mailboxes.Files.Save(ctx, file, audio)
 	}
-	if file.Length() < mailbox.Shortest {
-		return file, true, nil
-	}
-	return file, true, d.Mailboxes.Files.Save(ctx, file, audio)
+	return file, true, err
 }

@@ -2,11 +2,13 @@ package delivery
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
+	"stayline/internal/provision/directory"
 	"stayline/internal/voicemail/mailbox"
 )
 
@@ -16,7 +18,7 @@ const expireEvery = 10 * time.Second
 // after sorts after every key with the same prefix.
 const after = "\xff"
 
-// expirer deletes the notes of deleted tenants, and messages that are past their time, while the member leads.
+// expirer deletes the notes of deleted tenants, and messages and recordings that are past their time, while the member leads.
 type expirer struct {
 	Config
 	expiredAt time.Time
@@ -43,8 +45,11 @@ func (e *expirer) round(ctx context.Context) error {
 			from = page.Notes[0].Key + after
 		case tenant.Deleted(dir):
 			err = e.drop(ctx, tenant)
-		case due && settings.MessageDays > 0:
-			err = e.expire(ctx, tenant, settings.MessageDays)
+		case due:
+			e.checkQuota(ctx, tenant, settings)
+			err = errors.Join(
+				e.expire(ctx, tenant, func(t directory.Tenant) int { return t.MessageDays }, e.expiredMessages),
+				e.expire(ctx, tenant, func(t directory.Tenant) int { return t.RecordingDays }, e.expiredRecordings))
 		}
 		if err != nil {
 			return err
@@ -63,15 +68,14 @@ func (e *expirer) drop(ctx context.Context, tenant notes.Tenant) error {
 	return e.commitAll(ctx, txns)
 }
 
-// expire reads no further in a mailbox than its first message that may stay.
-func (e *expirer) expire(ctx context.Context, tenant notes.Tenant, days int) error {
+// expiredMessages reads no further in a mailbox than its first message that may stay.
+func (e *expirer) expiredMessages(ctx context.Context, tenant notes.Tenant, limit time.Time) (txns []notes.Txn, _ error) {
 	const pageSize = 16
-	var txns []notes.Txn
-	limit, prefix := e.Now().AddDate(0, 0, -days), mailbox.TenantsMessages(tenant)
+	prefix := mailbox.TenantsMessages(tenant)
 	for from := prefix; from != ""; {
 		page, err := e.Copy.Find(ctx, notes.Query{Prefix: prefix, From: from, Limit: pageSize})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		from = page.Next
 		for _, m := range mailbox.ReadMessages(page) {
@@ -82,8 +86,19 @@ func (e *expirer) expire(ctx context.Context, tenant notes.Tenant, days int) err
 			txns = append(txns, m.Delete())
 		}
 	}
-	if len(txns) == 0 {
+	return txns, nil
+}
+
+// expire deletes one kind of thing, if the tenant limits for how many days that is kept.
+func (e *expirer) expire(ctx context.Context, tenant notes.Tenant, daysOf func(directory.Tenant) int, before func(context.Context, notes.Tenant, time.Time) ([]notes.Txn, error)) error {
+	known, _ := e.Directory().Tenant(tenant.Name)
+	days := daysOf(known)
+	if days == 0 {
 		return nil
+	}
+	txns, err := before(ctx, tenant, e.Now().AddDate(0, 0, -days))
+	if len(txns) == 0 {
+		return err
 	}
 	reading, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
@@ -91,7 +106,7 @@ func (e *expirer) expire(ctx context.Context, tenant notes.Tenant, days int) err
 	if err != nil {
 		return err
 	}
-	if settings, _ := dir.Tenant(tenant.Name); settings.MessageDays != days {
+	if settings, _ := dir.Tenant(tenant.Name); daysOf(settings) != days {
 		return nil
 	}
 	return e.commitAll(ctx, txns)

@@ -16,4 +16,10 @@ var (
 	mails        = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "stayline_voicemail_mails_total", Help: "This member's tries to send a message by e-mail.",
 	}, []string{"outcome"})
+
+	finished     = promauto.NewCounter(prometheus.CounterOpts{Name: "stayline_recordings_total", Help: "Recorded calls whose files this member has made."})
+	waitingHooks = promauto.NewGauge(prometheus.GaugeOpts{Name: "stayline_recording_webhooks_waiting", Help: "Recordings of which a webhook is still to be told."})
+	hookTries    = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stayline_recording_webhooks_total", Help: "This member's tries to tell a webhook of a recording.",
+	}, []string{"outcome"})
 )

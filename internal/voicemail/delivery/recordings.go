@@ -1,0 +1,107 @@
+package delivery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"stayline/internal/base/trouble"
+	"stayline/internal/base/webhook"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/ledger/outbox"
+	"stayline/internal/provision/directory"
+	"stayline/internal/recording"
+	"stayline/internal/recording/catalog"
+)
+
+const recordingsFull trouble.Kind = "recordings_full"
+
+func (c Config) catalog() catalog.Catalog {
+	return catalog.Catalog{Notebook: c.Mailboxes.Notebook, Files: c.Mailboxes.Files}
+}
+
+// finish makes the recording of a call that has ended. It reads the draft itself, since the call's last write has changed that.
+func (d *deliverer) finish(ctx context.Context, key string) error {
+	page, err := d.Copy.Find(ctx, notes.Named(key))
+	draft, stays := recording.ReadDraft(notes.Note{Value: page.Value(key)})
+	if !stays {
+		return err
+	}
+	assembly := draft.Assemble(d.Now())
+	for i, id := range assembly.Parts() {
+		_, err := d.seal(ctx, id, i == 0, func() ([]byte, error) {
+			chunks, err := d.Recordings.Chunks(ctx, id)
+			if err != nil {
+				return nil, err
+			}
+			return assembly.Join(id, chunks), nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	tenant, known := d.Directory().Tenant(draft.Tenant.Name)
+	done, err := d.commit(ctx, assembly.Close(d.Now(), tenant.RecordingWebhook != "" || !known))
+	if done {
+		finished.Inc()
+	}
+	return err
+}
+
+// expiredRecordings returns the deletions of those that ended before a time.
+func (e *expirer) expiredRecordings(ctx context.Context, tenant notes.Tenant, limit time.Time) (txns []notes.Txn, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	for note, err := range ledger.EachNote(ctx, e.Copy, recording.Prefix(tenant)) {
+		r, _ := recording.Read(note)
+		if err != nil || !r.Began().Before(limit) || len(txns) == 20*batchSize {
+			return txns, err
+		}
+		if r.Ended().Before(limit) {
+			txn, err := e.catalog().Deletion(ctx, r)
+			if err != nil {
+				return nil, err
+			}
+			txns = append(txns, txn)
+		}
+	}
+	return txns, nil
+}
+
+func (e *expirer) checkQuota(ctx context.Context, tenant notes.Tenant, settings directory.Tenant) {
+	page, _ := e.Copy.Find(ctx, notes.Named(recording.UsedKey(tenant))) // If it fails, so does the round.
+	if notes.Count(page.Value(recording.UsedKey(tenant))) >= settings.RecordingQuota() {
+		e.Troubles.Raise(recordingsFull, fmt.Sprintf("the calls of %s are not recorded, because its recordings fill its recording_mb", tenant.Name))
+	}
+}
+
+// hooks tells the tenants' webhooks of their recordings.
+func (c Config) hooks() *sender {
+	return &sender{Config: c, box: recording.Hooks, atOnce: 32, trouble: "recording_webhook_failing", waiting: waitingHooks, tries: hookTries, prepare: c.prepareHook}
+}
+
+func (c Config) prepareHook(ctx context.Context, item outbox.Item) (*outgoing, error) {
+	r, err := c.catalog().At(ctx, item.About)
+	if errors.Is(err, catalog.ErrNone) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	dir, err := c.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tenant, _ := dir.Tenant(r.Tenant.Name)
+	if tenant.RecordingWebhook == "" || r.Tenant.Deleted(dir) {
+		return nil, nil
+	}
+	body, err := json.Marshal(r.Shown())
+	to := webhook.Receiver{URL: tenant.RecordingWebhook, Secret: tenant.RecordingWebhookSecret}
+	return &outgoing{
+		what: "the recording_webhook of " + tenant.Name, id: r.ID, since: r.Ended(), receiver: tenant.Name,
+		send: func(ctx context.Context) error { return to.Post(ctx, r.ID.String(), body) },
+	}, err
+}

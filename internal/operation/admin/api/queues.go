@@ -15,5 +15,5 @@ type AgentChange struct {
 
 // SetAgent logs an agent in or out, or pauses it.
 func (c *Client) SetAgent(ctx context.Context, tenant, agent string, status queue.Status) error {
-	return c.Do(ctx, Request{Method: http.MethodPut, Path: "/v1/tenants/"+url.PathEscape(tenant)+"/agents/"+url.PathEscape(agent), Body: AgentChange{status}}, nil)
+	return c.Do(ctx, Request{Method: http.MethodPut, Path: "/v1/tenants/" + url.PathEscape(tenant) + "/agents/" + url.PathEscape(agent), Body: AgentChange{status}}, nil)
 }

@@ -64,6 +64,12 @@ func (h *harness) resolve(ctx context.Context, plan scenario.Fault, status []api
 		if ranked, err = h.adopters(ctx, id); err != nil {
 			return nil, err
 		}
+	case scenario.BusiestQueueHolder:
+		servers, _ := h.rank(plan, status)
+		var err error
+		if ranked, err = h.queueHolders(ctx, servers); err != nil {
+			return nil, err
+		}
 	default:
 		ranked, count = h.rank(plan, status)
 	}

@@ -40,10 +40,7 @@ func (j *judge) judgeBill(c *call) {
 	}
 	const text = "%v ended at %v after %v, and was billed for %v"
 	j.worst(scenario.RecordError, (billed - talked).Abs(), text, c, c.Ended, talked.Round(time.Millisecond), billed)
-	slack := j.signalLate
-	if j.scenario.Network.EndpointLoss > 0 {
-		slack += lostCopies
-	}
+	slack := j.slack()
 	if billed < least-billingError-slack || billed > most+billingError+slack {
 		j.count(scenario.WrongBills, text, c, c.Ended, talked.Round(time.Millisecond), billed)
 	} else if c.Answered != 0 {

@@ -78,6 +78,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 	j.judgeDialogs()
 	j.judgeNewCalls()
 	j.judgeRinging()
+	j.judgeQueues()
 	j.judgeEntries()
 	j.judgeMessages()
 	j.judgeProbes()

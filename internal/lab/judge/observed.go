@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/lab/trace"
+	"stayline/internal/queues"
 	"stayline/internal/records"
 )
 
@@ -25,6 +26,8 @@ type Observed struct {
 	// The cluster's answers after settling.
 	Records        []records.Record   `json:"records"`
 	Messages       []Message          `json:"messages"`
+	Queues         []queues.Report    `json:"queues,omitempty"`
+	Agents         []queues.Agent     `json:"agents,omitempty"`
 	LiveCalls      []ident.CallID     `json:"live_calls"`
 	Takeovers      []cluster.Takeover `json:"takeovers"`
 	DoubleBindings []Bindings         `json:"double_bindings"` // Of the phones that have more than flows.

@@ -99,6 +99,7 @@ type Traffic struct {
 	Messages          int     `json:"messages,omitempty"`
 	MessagesHit       int     `json:"messages_hit,omitempty"`   // Those that were being recorded when a fault touched their calls.
 	MessageLack       Spread  `json:"message_lack_ms,omitzero"` // Of those.
+	Queued            Queued  `json:"queued,omitzero"`
 	Parked            int     `json:"parked,omitempty"`
 	Setup             Spread  `json:"setup_ms"`
 	Boot              Spread  `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.

@@ -53,6 +53,10 @@ func (r *Report) Summary() string {
 		line("%d entries in menus, %d asked for again; %d messages, of which the %d that a fault hit lack %.0f ms at most; %d calls parked",
 			t.MenuEntries, t.AskedAgain, t.Messages, t.MessagesHit, t.MessageLack.Worst, t.Parked)
 	}
+	if q := r.Traffic.Queued; q.Joined > 0 {
+		line("%d callers joined queues, %d were answered, %d waited through a fault, %d in the longest line; a free agent rang in p50 %.0f, p99 %.0f ms, and around faults %.0f ms at most",
+			q.Joined, q.Answered, q.Hit, q.LongestLine, q.Offer.P50, q.Offer.P99, q.OfferInFault.Worst)
+	}
 	if r.Lab.Shares > 0 {
 		line("%d calls, %d records; the lab ran %.0f ms late at most and dropped %d of %d packets",
 			r.Traffic.Calls, r.Traffic.Records, max(r.Lab.AudioLate, r.Lab.SignalLate), r.Lab.Drops, r.Lab.Sent)

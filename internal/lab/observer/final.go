@@ -66,6 +66,7 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 		observed.Messages, err = messages(ctx, client, ours)
 		note("the messages", err)
 	}
+	note("the queues", readQueues(ctx, client, population, observed))
 	observed.DoubleBindings, err = doubleBindings(ctx, client, population)
 	note("the registrations", err)
 	observed.Takeovers, err = client.Takeovers(ctx)

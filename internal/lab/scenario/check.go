@@ -123,6 +123,7 @@ func (s *Scenario) checkPopulation(c *checker) {
 	within(c, "numbers", s.Numbers, 0, MaxPhones)
 	within(c, "trunks", s.Trunks, 0, MaxTrunks)
 	within(c, "single_registration_trunks", s.SingleRegistrationTrunks, 0, s.Trunks)
+	s.checkQueues(c)
 	c.skew("tenant_skew", s.TenantSkew)
 	c.skew("tenant_call_skew", s.TenantCallSkew)
 	c.skew("number_skew", s.NumberSkew)
@@ -169,9 +170,9 @@ func (s *Scenario) checkCalls(c *checker) {
 	mix := s.CallMix
 	c.whole("call_mix", map[string]float64{
 		"inbound": mix.Inbound, "outbound": mix.Outbound, "internal": mix.Internal, "ring_group": mix.RingGroup, "forwarded": mix.Forwarded,
-		"menu": mix.Menu, "voicemail": mix.Voicemail,
+		"menu": mix.Menu, "queue": mix.Queue, "voicemail": mix.Voicemail,
 	})
-	c.require(s.Trunks > 0 || mix.Inbound+mix.Outbound+mix.RingGroup+mix.Forwarded+mix.Menu+mix.Voicemail == 0, "call_mix", "has carrier calls, but there are no trunks")
+	c.require(s.Trunks > 0 || mix.Inbound+mix.Outbound+mix.RingGroup+mix.Forwarded+mix.Menu+mix.Queue+mix.Voicemail == 0, "call_mix", "has carrier calls, but there are no trunks")
 	c.require(s.Numbers > 0 || mix.Inbound == 0, "call_mix.inbound", "is above 0, but there are no numbers")
 }
 
@@ -199,9 +200,10 @@ func (s *Scenario) checkFault(c *checker, i int) {
 	if kind, id := fault.Target.Split(); kind == SameAs || kind == AdopterOf {
 		refer("target", id)
 	} else {
-		oneOf(c, at+"target", fault.Target, BusiestServer, BusiestTrunkHolder, BusiestNumberHolder, MostRegistrations,
+		oneOf(c, at+"target", fault.Target, BusiestServer, BusiestTrunkHolder, BusiestNumberHolder, BusiestQueueHolder, MostRegistrations,
 			StoreLeader, StoreFollower, StoreMajority, StoreLeaderSite, BusiestSite, BusiestRack, Tiebreaker, RandomServer, OldestServer, SameAs+":ID", AdopterOf+":ID")
 		c.require(kind != Tiebreaker || s.Network.TiebreakerRTT > 0, at+"target", "needs network.tiebreaker_rtt_ms")
+		c.require(kind != BusiestQueueHolder || s.Queues > 0, at+"target", "needs queues")
 		c.require(kind != BusiestTrunkHolder || s.Trunks > 0, at+"target", "needs trunks")
 		c.require(kind != BusiestNumberHolder || s.Trunks > 0 && s.Numbers > 0, at+"target", "needs numbers and trunks")
 	}

@@ -25,6 +25,10 @@ const (
 	WrongRefusals            Figure = "wrong_refusals"
 	FalseTakeovers           Figure = "false_takeovers"
 	LostRingingCalls         Figure = "lost_ringing_calls"
+	LostPlaces               Figure = "lost_places"
+	DoubleOffers             Figure = "double_offers"
+	WrongReports             Figure = "wrong_reports"
+	OfferDelayMax            Figure = "offer_delay_ms_max"
 	WrongDigits              Figure = "wrong_digits"
 	LostMessages             Figure = "lost_messages"
 )
@@ -36,6 +40,7 @@ const (
 	BystanderGap Figure = "bystander_gap_ms"
 	SetupP50     Figure = "setup_p50_ms"
 	SetupP99     Figure = "setup_p99_ms"
+	OfferP99     Figure = "offer_p99_ms"
 	RefusedShare Figure = "refused_share"
 	RecordError  Figure = "record_error_ms"
 )
@@ -45,11 +50,12 @@ var PassFigures = []Figure{
 	MinCallsHit, SilenceMax, DrainGapUnder, LostSavedCalls, DoubleOwners, StaleActionsAccepted, ActionsAfterLease,
 	DoubleRegistrations, DialogErrors, StuckCalls, UnreachableRegistrations, BystanderReregisters, MissingRecords,
 	DuplicateRecords, WrongBills, MissingReinvites, NeedlessReinvites, WrongRefusals, FalseTakeovers,
+	LostPlaces, DoubleOffers, WrongReports, OfferDelayMax,
 	LostRingingCalls, WrongDigits, LostMessages,
 }
 
 // ZeroUnlessLimited are the figures whose limit is 0 in a scenario that gives none.
-var ZeroUnlessLimited = []Figure{WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, LostMessages}
+var ZeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, LostMessages}
 
 // GoalFigures are only reported.
-var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP50, SetupP99, RefusedShare, RecordError}
+var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP50, SetupP99, OfferP99, RefusedShare, RecordError}

@@ -14,6 +14,7 @@ type Population struct {
 	Phones  []Phone
 	Numbers []Number
 	Trunks  []Trunk
+	Queues  []Queue
 
 	scenario *Scenario
 }
@@ -55,6 +56,7 @@ type Phone struct {
 	SecondServer        int    // Where its second flow goes; -1 if it has none.
 	Slot                int    // Which of a server's addresses it uses, modulo their number.
 	Transport           Transport
+	Agent               bool
 	NAT, SRTP           bool
 	RTT                 time.Duration
 	Quirks              Quirks
@@ -106,6 +108,7 @@ func Populate(s *Scenario) *Population {
 	p.addPhones(random)
 	p.addGroups(random)
 	p.addNumbers(random)
+	p.addQueues(random)
 	return p
 }
 

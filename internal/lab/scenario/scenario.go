@@ -51,6 +51,11 @@ type Scenario struct {
 	TrunkSecondRegister      SecondRegister `yaml:"trunk_second_register"`
 	TrunkReinvitesPerSecond  int            `yaml:"trunk_reinvites_per_s"` // 0 is no limit.
 
+	// Agents are phones beside the others, which take only the calls of Queues.
+	Agents    int  `yaml:"agents,omitempty"`
+	Queues    int  `yaml:"queues,omitempty"`
+	QueueSkew Skew `yaml:"queue_skew,omitempty"`
+
 	ConcurrentCalls int `yaml:"concurrent_calls"`
 	// AudioSample, unless zero, is the share of calls with audio among those that have no end on the first server.
 	AudioSample float64        `yaml:"audio_sample,omitempty"`
@@ -147,6 +152,7 @@ type CallMix struct {
 	RingGroup float64 `yaml:"ring_group"`
 	Forwarded float64 `yaml:"forwarded"`
 	Menu      float64 `yaml:"menu,omitempty"`
+	Queue     float64 `yaml:"queue,omitempty"`
 	Voicemail float64 `yaml:"voicemail,omitempty"`
 }
 

@@ -111,7 +111,7 @@ func TestPopulationFollowsSkews(t *testing.T) {
 	if !reflect.DeepEqual(p, scenario.Populate(s)) {
 		t.Error("one seed gave two populations")
 	}
-	if len(p.Phones) != s.Phones || len(p.Tenants) != s.Tenants || len(p.Numbers) != s.Numbers || len(p.Trunks) != s.Trunks {
+	if len(p.Phones) != s.Phones+s.Agents || len(p.Tenants) != s.Tenants || len(p.Numbers) != s.Numbers || len(p.Trunks) != s.Trunks {
 		t.Fatal("wrong counts")
 	}
 	got := map[string]float64{}

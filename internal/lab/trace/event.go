@@ -59,6 +59,7 @@ const (
 	RingGroup    Kind = "ring_group"
 	Forwarded    Kind = "forwarded"
 	Menu         Kind = "menu"
+	Queue        Kind = "queue"
 	Voicemail    Kind = "voicemail"
 	Retrieval    Kind = "retrieval"    // Dials the slot of a parked call.
 	Consultation Kind = "consultation" // The second call of an attended transfer.

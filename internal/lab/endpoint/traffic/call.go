@@ -92,6 +92,10 @@ func (t *Traffic) free(d *desk) {
 }
 
 func (t *Traffic) ringPhone(d *desk, leg *ua.Leg) {
+	if d.who.Agent {
+		t.ringAgent(d, leg)
+		return
+	}
 	if d.expected == nil {
 		leg.Reject(sip.StatusBusyHere)
 		return
@@ -191,6 +195,9 @@ func (c *call) answered() {
 	switch {
 	case c.Kind == trace.Retrieval:
 		c.consulted()
+		return
+	case c.Kind == trace.Queue:
+		c.joinQueue()
 		return
 	case c.Kind == trace.Menu || c.Kind == trace.Voicemail:
 		c.answeredByCluster()

@@ -32,6 +32,8 @@ type route struct {
 	out    int     // The called trunk, if to is empty.
 	// answered says that the cluster itself answers the number, so that neither a phone nor a carrier is rung.
 	answered bool
+	// queued says that it can do without audio all the same.
+	queued bool
 }
 
 // An outside number is a trunk's prefix, three digits that name the share, and a counter.
@@ -57,7 +59,7 @@ func (t *Traffic) outsideNumber(trunk int) string {
 }
 
 func (t *Traffic) idle(d *desk) bool {
-	return d.busy == 0 && !d.RegisteredUntil().IsZero() && !t.World.Loop.Now().Before(d.restedAt)
+	return d.busy == 0 && !d.who.Agent && !d.RegisteredUntil().IsZero() && !t.World.Loop.Now().Before(d.restedAt)
 }
 
 // idlePhone draws an idle phone of a tenant, other than but.
@@ -102,6 +104,10 @@ func (t *Traffic) drawRoute(kind trace.Kind) (route, bool) {
 	case trace.Forwarded:
 		r.number, r.out = tenant.ForwardNumber, tenant.ForwardTrunk
 		return r, ready && t.Carriers[r.out].Ready()
+	case trace.Queue:
+		q := t.queues.all[t.queues.picker.Pick(random)]
+		r.tenant, r.number, r.answered, r.queued = q.Tenant, q.Number, true, true
+		return r, ready
 	case trace.Menu:
 		r.number, r.answered = scenario.MenuNumber(r.tenant), true
 		return r, ready
@@ -162,7 +168,7 @@ func (t *Traffic) probeRoute(to *desk) (route, bool) {
 }
 
 func (t *Traffic) hasAudio(r route) bool {
-	if len(t.AudioOn) == 0 && t.AudioSample == 0 || r.answered {
+	if len(t.AudioOn) == 0 && t.AudioSample == 0 || r.answered && !r.queued {
 		return true
 	}
 	var servers []int
@@ -174,7 +180,7 @@ func (t *Traffic) hasAudio(r route) bool {
 	for _, d := range r.to {
 		servers = append(servers, d.who.Server)
 	}
-	if len(r.to) == 0 {
+	if len(r.to) == 0 && !r.queued {
 		servers = append(servers, t.Population.Trunks[r.out].Server)
 	}
 	return t.chance(t.AudioSample) || slices.ContainsFunc(servers, func(server int) bool { return slices.Contains(t.AudioOn, server) })
@@ -208,6 +214,9 @@ func (t *Traffic) dial(wish intent, r route) *call {
 			c.outside = tenant.ForwardTo
 		}
 		t.outside[c.outside] = append(t.outside[c.outside], c)
+	}
+	if r.queued {
+		t.queues.callers[c.callerID] = c
 	}
 	c.stopWaiting = t.after(wish.ringFor+ua.TransactionTimeout, leg.Cancel)
 	t.calls[c.ID] = c

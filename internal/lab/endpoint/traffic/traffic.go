@@ -52,6 +52,7 @@ type Traffic struct {
 	// outside holds the calls on their way to a carrier, by number and oldest first.
 	outside map[string][]*call
 	dialled int
+	queues  queues
 	slots   map[int][]string // Each tenant's free ones, once it has parked a call.
 
 	arrivals                        *rand.Rand // Apart from other choices, so that faults do not change the arrivals.
@@ -99,6 +100,7 @@ func Start(config Config) *Traffic {
 		}
 	}
 	t.tenants, t.inbound = scenario.NewPicker(tenantWeights), scenario.NewPicker(numberWeights)
+	t.findQueues()
 	for _, c := range config.Carriers {
 		c.Incoming = t.ringCarrier
 	}
@@ -178,6 +180,9 @@ func (t *Traffic) arrive(last time.Time, perSecond float64) {
 }
 
 func (t *Traffic) drawKind() trace.Kind {
+	if t.queues.share > 0 && t.arrivals.Float64() < t.queues.share {
+		return trace.Queue
+	}
 	return []trace.Kind{trace.Inbound, trace.Outbound, trace.Internal, trace.RingGroup, trace.Forwarded, trace.Menu, trace.Voicemail}[t.kinds.Pick(t.arrivals)]
 }
 

@@ -66,3 +66,12 @@ func TestOnlyASilentEndWaitsForTheAnswerToItsBye(t *testing.T) {
 func TestCopiesOfAByeReachALegThatHasChangedCalls(t *testing.T) {
 	replaySeeds(t, DrawDrains, map[string][]uint64{"the look-up of its owner dropped them as repeats": {31000009, 31000089}})
 }
+
+func TestSeedsThatOnceGaveAShortBill(t *testing.T) {
+	t.Run("silent", func(t *testing.T) {
+		replaySeeds(t, DrawSilent, map[string][]uint64{"a late BYE came at a fixed address that had returned": {31100198}})
+	})
+	t.Run("loans", func(t *testing.T) {
+		replaySeeds(t, drawLoans, map[string][]uint64{"a heartbeat that had waited for the store dated a loss": {15025334}})
+	})
+}

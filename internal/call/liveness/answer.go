@@ -33,6 +33,8 @@ type Answer struct {
 	undated   bool     // Given is when the call took a callee's 200, and not yet when that arrived.
 	unsent    bool     // The 200 may be waiting for the store.
 	witnessed bool     // An anchor that was listening from Given on had the caller's first packet.
+	// inheritedAt is when this owner took the call over. The last may have been lost before the 200 had left.
+	inheritedAt time.Time
 }
 
 // Answered reports whether the end has given or been given a 200 to the first INVITE.
@@ -109,6 +111,9 @@ func (e *Evidence) CallerAnswered(now time.Time, earlyMedia bool) {
 	e.Answer, e.Seen = Answer{Given: now, EarlyMedia: earlyMedia, unsent: true}, now
 }
 
+// InheritAnswer notes that an heir repeats the 200, if the end is a caller that has not acknowledged it.
+func (e *Evidence) InheritAnswer(now time.Time) { e.Answer.inheritedAt = now }
+
 // Sent says when the messages of the call's last step left, which they did only once the store had taken that step.
 func (w *Watch) Sent(at time.Time) {
 	if a := &w.Answer; a.unsent {
@@ -134,7 +139,7 @@ func (e *Evidence) UsedDialog(a Arrival) {
 }
 
 // heard takes what the end's anchor has had. A caller with early media talks to the callee from the answer on, whether or
-// not the 200 has reached it, but not in an outage.
+// not the 200 has reached it, but not in an outage, nor before that is known to have left.
 func (e *Evidence) heard(h hearing) {
 	first := h.first
 	if e.Answer.EarlyMedia && first.Before(e.Answer.Given) {
@@ -142,6 +147,9 @@ func (e *Evidence) heard(h hearing) {
 	} else if !h.last.Before(first) && first.Sub(h.since) > Precision {
 		replaced := e.Rerouted || e.audio.openedAt.After(e.Answer.Given)
 		e.Answer.witnessed = e.Answer.witnessed || h.witnessed(e.Answer.Given) && !replaced
+	}
+	if e.Answer.EarlyMedia && !e.Answer.witnessed {
+		raise(&first, e.Answer.inheritedAt)
 	}
 	if !h.last.Before(first) && h.last.After(e.Answer.Given) {
 		e.Acknowledged(first)

@@ -141,5 +141,12 @@ func (e *Evidence) lostBefore(a *Arrival) loss {
 	}
 	// Its audio tells more than a BYE that may be late, and one that also follows a 481 may be of any age.
 	talked := e.talking() || !e.lastStop().IsZero()
-	return loss{at, !e.Rerouted && !talked && (!a.Late || !e.denied(a))}
+	rerouted := e.Rerouted
+	// It takes nothing from what the call presumes of the time before the fault that delayed it. The reports of its audio may
+	// have ended long before, and that very fault may have rerouted it.
+	if e.lost().presumed && !at.After(a.After.From) {
+		until, _ := e.flowedUntil()
+		talked, rerouted = talked && !txn.Due(until, at.Add(-Precision)), false
+	}
+	return loss{at, !rerouted && !talked && (!a.Late || !e.denied(a))}
 }

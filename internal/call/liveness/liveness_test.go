@@ -303,6 +303,7 @@ func TestCallerIsBilledFromTheFirstSignThatItHadTheAnswer(t *testing.T) {
 		{"audio that goes on from early media", 0, func(s *story) { s.Report(early) }},
 		{"the same after an outage", 7.75, func(s *story) { s.outage(0, 8); s.Report(early) }},
 		{"the same after a slow save", 3, func(s *story) { s.Sent(at(3)); s.Report(early) }},
+		{"the same at an heir, whose owner may never have sent the 200", 3.75, func(s *story) { s.inherit(); s.InheritAnswer(at(4)); s.Report(early) }},
 		{"a request without an ACK", 0, func(s *story) { s.UsedDialog(Arrival{At: at(28)}) }},
 		{"one that may only have overtaken the ACK of a 200 that was held up", 1.75, func(s *story) { s.UsedDialog(Arrival{At: at(2)}) }},
 		{"a request after an outage", 27.75, func(s *story) { s.outage(0, 27); s.UsedDialog(Arrival{At: at(28)}) }},

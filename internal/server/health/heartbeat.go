@@ -104,6 +104,9 @@ func (h *Heartbeat) beat(takenUntil time.Time) {
 		if h.beatSent, h.Entry.Stored = (time.Time{}), true; took < h.QuickWrite() {
 			h.OnQuick()
 		}
+		if took > sharedAfter { // It is stale, and the store may soon hang again.
+			h.again.Start(h.Loop, 0, h.Beat)
+		}
 	})
 	h.Reconcile()
 }

@@ -1,8 +1,8 @@
-# A call that is not yet answered is dropped in rare harsh seeds
+# A call that is not yet answered was dropped in rare harsh seeds
 
-**Open.** The caller gets 503, the callees CANCEL, and the record `server_lost`. Nothing is billed.
+The caller got 503, the callees CANCEL, and the record `server_lost`. Nothing was billed.
 
-**Found by** the simulation. Each of these fails with "the ringing call of ... was dropped":
+**Found by** the simulation. Each of these failed with "the ringing call of ... was dropped":
 
 ```sh
 go test ./internal/sim -run 'TestHarshSeeds$' -seeds 1 -first 19020748
@@ -16,6 +16,11 @@ go test ./internal/sim -run 'TestHarshSeeds$' -seeds 1 -first 18000728
 | 19027617 | A blackout of 20 s follows the first save. The first heir is drained at once. The second asks a callee whether it has had the INVITE, gets 420, and ends the call. |
 | 18000728 | The store loses members for 20 s just after the first save. The first heir freezes as it saves, and the second ends the call. |
 
-**Likely cause**, from the stories and the code, and not confirmed by a change. An owner gives 503 when a call's first save is late. An heir that comes over 3 s after the call began, and does not find `Begun` stored, must allow for that (`mayBeRefused` in `internal/call/faults.go`). It then goes on only if a callee proves to be ringing. The judge excuses the drop only if no callee was ever rung, and in these seeds one was.
+**Cause.** An owner gives 503 when a call's first save is late. An heir that comes over 3 s after the call began, and does not find `Begun` stored, must allow for that. It goes on only if a callee proves to be ringing. Two things kept that proof from it.
 
-**What a fix needs.** The heir must learn whether the caller still waits, which only the caller knows. Setting `Begun` sooner would ring callees for a caller who has had 503.
+- Only a message or a count set `Begun`, so a second save for an outage or a timer lacked it. A refused call takes no more steps, so now any step after the first save sets it.
+- The callee's ring time had run out in the outage. The heir cancelled it in the step in which it asked, and the next heir found nobody to ask, or a member that had never been rung. The ring time of a callee that is asked now lasts at least 4 s more, and any response but 100 and 420 is proof.
+
+**A wrong guess** was that a fix must ask the caller whether it still waits. The callee knew enough in all three seeds.
+
+**Test.** `TestSeedsThatOnceDroppedARingingCall`.

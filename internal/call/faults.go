@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
@@ -54,6 +56,7 @@ func (s faults) adopted(e Adopted) {
 		s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), cmp.Or(e.LentAt, e.Back)))
 		for _, l := range s.Legs {
 			s.catchUp(l, e.Lapses, o)
+			l.Life.InheritAnswer(s.Now)
 			// The old owner may have given an end on a leaving address a Contact of its own, and not saved that.
 			if s.View.Leaving(l.Path.Flow.Local.Addr()) {
 				l.Life.Reroute()
@@ -79,6 +82,9 @@ func (s faults) adopted(e Adopted) {
 			}
 			if isInvited(l) && ringsOn {
 				l.Out.AskOnly, l.Out.Unheard = s.mayBeRefused(o), Outage{From: txn.Earliest(s.Hunt.Since, o.From), To: o.To}
+				if l.Out.AskOnly {
+					s.awaitAsked(l)
+				}
 			}
 		}
 	}
@@ -102,11 +108,25 @@ func (s faults) mayRingOn(loss Outage) bool {
 
 func isInvited(l *leg.Leg) bool { return l.Calling() && l.Out != nil }
 
-// noteBegun is for an event that the owner gives only to a call that it has gone on with.
+// noteBegun relies on an owner's giving no more steps to a call that it has refused. For an heir, any response but 420 to
+// its question shows that a callee has the INVITE.
 func (s faults) noteBegun(event Event) {
-	switch event.(type) {
-	case Received, Counted:
-		s.Begun = s.Begun || s.Admitted && s.Epoch == 1
+	if _, adopted := event.(Adopted); adopted || s.Begun {
+		return
+	}
+	s.Begun = s.Admitted && s.Epoch == 1
+	if e, _ := event.(Received); !s.Begun {
+		res, _ := e.Message.(*sipgo.Response)
+		s.Begun = res != nil && res.CSeq().MethodName == sipgo.INVITE && res.StatusCode != sipgo.StatusTrying && res.StatusCode != sipgo.StatusBadExtension
+	}
+}
+
+// awaitAsked keeps the hunt from moving on before a callee can have said whether it rings.
+func (s faults) awaitAsked(l *leg.Leg) {
+	for _, b := range s.Hunt.Path(l.Place.Branch) {
+		if !b.Until.IsZero() {
+			b.Until = txn.Latest(b.Until, s.Now.Add(txn.T2))
+		}
 	}
 }
 

@@ -50,5 +50,9 @@ func TestSeedsThatOnceDroppedARingingCall(t *testing.T) {
 		"one member of a group had never had its INVITE":     {18000745},
 		"a second heir did not learn that the call had rung": {18001374, 18001951},
 	})
-	replaySeeds(t, DrawHarsh, map[string][]uint64{"one member of a group had never had its INVITE": {18001295, 18001615}})
+	replaySeeds(t, DrawHarsh, map[string][]uint64{
+		"one member of a group had never had its INVITE":      {18001295, 18001615},
+		"an owner's second save did not say that it had rung": {19020748},
+		"an heir's hunt moved on before the callee had said":  {19027617, 18000728},
+	})
 }

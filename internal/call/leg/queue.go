@@ -3,6 +3,7 @@ package leg
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -171,6 +172,8 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.Display.answered(s, res)
 	case r.Method == sipgo.NOTIFY:
 		s.Note(Learnt)
+		// It knows that its transfer has failed. An heir that doubted that would ring it back when it hangs up.
+		s.NoteIf(s.State == Up && strings.Contains(string(r.Content.Fields), "Subscription-State: terminated"), Decided)
 	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
 		s.Call.End(routing.ServerLost, s.Now)
 	case r.probes(s.Leg) && r.Fork != nil:

@@ -245,12 +245,23 @@ func (j *judge) answering(e *end) span {
 	if trouble, found := j.troubleAt(e, at+j.timeToSave(e, at)); found && e.Caller {
 		start.to = trouble.to
 		for a := range j.anchorsOf(e) {
-			if a.removed && a.beganAt >= at {
+			// One that came too late for the first packet cannot tell the audio from early media.
+			if a.removed && a.beganAt >= at && (a.beganAt-at <= e.party.rtt+listenEvery || !j.sentEarlyMedia(e)) {
 				start.to = min(start.to, a.beganAt)
 			}
 		}
 	}
 	return start
+}
+
+// sentEarlyMedia reports whether the caller was sent its anchor before the 200, even if the network lost that.
+func (j *judge) sentEarlyMedia(e *end) bool {
+	for a := range j.anchorsOf(e) {
+		if a.beganAt < sinceStart(e.Answered) {
+			return true
+		}
+	}
+	return j.lostCopy("SIP/2.0 183", e)
 }
 
 // timeToSave returns how long it may take until a sign that the caller gives at the given time is in the store.

@@ -19,7 +19,7 @@ go test ./internal/sim -run 'TestHarshSeeds$' -seeds 1 -first 18000728
 **Cause.** An owner gives 503 when a call's first save is late. An heir that comes over 3 s after the call began, and does not find `Begun` stored, must allow for that. It goes on only if a callee proves to be ringing. Two things kept that proof from it.
 
 - Only a message or a count set `Begun`, so a second save for an outage or a timer lacked it. A refused call takes no more steps, so now any step after the first save sets it.
-- The callee's ring time had run out in the outage. The heir cancelled it in the step in which it asked, and the next heir found nobody to ask, or a member that had never been rung. The ring time of a callee that is asked now lasts at least 4 s more, and any response but 100 and 420 is proof.
+- The callee's ring time had run out in the outage. The heir cancelled it in the step in which it asked, and the next heir found nobody to ask, or a member that had never been rung. The ring time of a callee that is asked now lasts until it responds, or for 4 s, and any response but 100 and 420 is proof. Adding the 4 s outright made a caller wait too long for voicemail.
 
 **A wrong guess** was that a fix must ask the caller whether it still waits. The callee knew enough in all three seeds.
 

@@ -82,13 +82,11 @@ func (s faults) adopted(e Adopted) {
 			}
 			if isInvited(l) && ringsOn {
 				l.Out.AskOnly, l.Out.Unheard = s.mayBeRefused(o), Outage{From: txn.Earliest(s.Hunt.Since, o.From), To: o.To}
-				if l.Out.AskOnly {
-					s.awaitAsked(l)
-				}
 			}
 		}
 	}
 	s.Offered = false
+	s.awaitAsked()
 	s.Alarm.prolong(s.Now)
 	for _, l := range s.Legs {
 		s.On(l).Route().FindDevice()
@@ -119,13 +117,20 @@ func (s faults) noteBegun(event Event) {
 		res, _ := e.Message.(*sipgo.Response)
 		s.Begun = res != nil && res.CSeq().MethodName == sipgo.INVITE && res.StatusCode != sipgo.StatusTrying && res.StatusCode != sipgo.StatusBadExtension
 	}
+	s.awaitAsked()
 }
 
-// awaitAsked keeps the hunt from moving on before a callee can have said whether it rings.
-func (s faults) awaitAsked(l *leg.Leg) {
-	for _, b := range s.Hunt.Path(l.Place.Branch) {
-		if !b.Until.IsZero() {
-			b.Until = txn.Latest(b.Until, s.Now.Add(txn.T2))
+// awaitAsked puts off the end of a ring time, a little at each step, until a callee has said whether it rings or has had its time.
+func (s faults) awaitAsked() {
+	const putOff = 100 * time.Millisecond
+	for _, l := range s.Legs {
+		if s.Begun || !isInvited(l) || !l.Out.AskOnly || s.Now.Sub(s.Record.Owners[len(s.Record.Owners)-1].Since) > txn.T2 {
+			continue
+		}
+		for _, b := range s.Hunt.Path(l.Place.Branch) {
+			if txn.Due(b.Until, s.Now) {
+				b.Until = s.Now.Add(putOff)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -261,7 +262,9 @@ func (j *judge) sentEarlyMedia(e *end) bool {
 			return true
 		}
 	}
-	return j.lostCopy("SIP/2.0 183", e)
+	return slices.ContainsFunc(j.world.street.datagrams, func(d *datagram) bool {
+		return bytes.HasPrefix(d.data, []byte("SIP/2.0 183")) && bytes.Contains(d.data, []byte(e.SIPCallID))
+	})
 }
 
 // timeToSave returns how long it may take until a sign that the caller gives at the given time is in the store.

@@ -172,6 +172,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"a late BYE was dated by audio whose reports had ended long before":        {21012982},
+		"the stop for a hold was taken for a pause":                                {31001276},
 		"a BYE overtook the 200 of a caller, who then stayed in the call":          {19042652},
 		"a 202 was lost with the phone's server, and the transfer made 42 s later": {778000267},
 		"a callee's first 200 was dropped between owners":                          {22031421},

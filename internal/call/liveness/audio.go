@@ -87,7 +87,7 @@ const unreportedStop = media.StopNoticed / 2
 // stoppedAt returns the time of the last packet while the anchor says that no more come, and else zero. After a hold the
 // audio may be back long before the next report.
 func (a *audio) stoppedAt() time.Time {
-	if a.latest.flowing || a.latest.at.Before(a.heldAt) {
+	if a.latest.flowing || !a.heldAt.IsZero() && !a.latest.at.After(a.heldAt) {
 		return time.Time{}
 	}
 	return a.latest.last

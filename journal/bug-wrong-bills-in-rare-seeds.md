@@ -46,15 +46,24 @@ A bill's bounds rested on estimates: the date of a fault, one gap between two da
 
 A late BYE is answered after 1.5 s instead of 0.5 s. A callee that answers just after a fault has a doubt as long as its ringing, where it had one as long as the fault.
 
+## Bills that were shorter than they need be
+
+Most had one cause: more evidence gave a shorter bill. A late BYE withdrew the presumption that the call already had for the time before the fault. It now does so only if the end's audio was followed up to that fault.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| Harsh 21012982, 3.2 s short | The end counted as talking, though the reports of its audio had ended at a move 3 s before the fault. | That rule |
+| Silent 31100198 and 31001136, 2.5 and 3.1 s short | The end counted as rerouted, though only that fault had made it so. | That rule |
+| Loan 15025334, 2.6 s short | The store hung twice, and the last heartbeat was stale when it was taken. | One that took over 1 s is repeated at once. An owner that is lost before that still leaves a stale one, and the bill is then short, within its doubt. |
+| Harsh 31001276, a needless doubt | The stop for a hold was taken for a pause, if its report was made in the instant of the hold's last step. | That instant belongs to the hold. |
+| The lab's slow disks, seed 3: 6.6 s too long, with a doubt of 3.7 s | The owner died in the save of the answer, so the 200 never left. The heir took the caller's early media for proof that it had. | Early media proves nothing before the takeover. If the 200 did leave and its ACK was lost with the owner, the bill now starts at the takeover, with a doubt back to the answer. In loan seeds 15 and 31000899 that is 1.7 and 2 s later than before. |
+
+Harsh 21024214 was 1.3 s short, and was never read. It no longer fails, at 68b93fd8 or since. Nor do silent 13012953, 18046692 and 19031923, which may only mean that they play differently.
+
 ## What is left
 
-Two kinds of bill are within their doubt, but shorter than the simulation's judge thinks that they could be.
+A callee that rings through a fault is not asked afterwards whether it still rings. If it answers within 8.5 s on UDP, or at any time on a connection, its leg has a doubt back to its 180, though its bill is right. A copy of the INVITE, a second after the fault, would settle that.
 
-- Loan seed 15025334: a heartbeat told of an unsaved freeze, the store then hung, and the owner was replaced. The heir dated its loss from the freeze, 3.7 s too early. The heartbeat would need both times.
-- Silent seed 13012953: a silent end went without a BYE, and the later copies of its last re-INVITE had been dropped while its owner was looked up. It is billed to the first copy, 1.5 s sooner.
+Each new batch of seeds has found a bill that was shorter than it need be, or outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All are mended.
 
-Others are right, and state a doubt where the judge sees no fault. In 18046692 a takeover outlasted the judge's time for it. 19031923 was not read.
-
-Each new batch of seeds has still found a bill outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All are mended. The next 29,000 had none, but harsh 21012982 and 21024214 were 3.2 and 1.3 s shorter than could be known, within their doubts. They were not read. A fault's date still bounds the end of a silent leg that hangs up in it.
-
-**Tests.** `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.
+**Tests.** `TestSeedsThatOnceGaveAShortBill`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

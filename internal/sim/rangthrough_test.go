@@ -1,0 +1,10 @@
+//go:build open
+
+package sim
+
+import "testing"
+
+// See journal/bug-wrong-bills-in-rare-seeds.md.
+func TestACalleeThatRangThroughAFaultHasNoDoubt(t *testing.T) {
+	replaySeeds(t, DrawQueues, map[string][]uint64{"it answered some seconds after the fault": {27, 154, 383, 693, 908}})
+}

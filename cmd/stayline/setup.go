@@ -31,8 +31,8 @@ func machineFlags(cmd *cobra.Command) *setup.Options {
 	cmd.Flags().Func("bgp-peers", "the routers of all the machines, as IP,...; each machine takes those on its subnet", func(list string) error {
 		for text := range strings.SplitSeq(list, ",") {
 			peer, err := netip.ParseAddr(text)
-			if err != nil || !peer.Is4() {
-				return fmt.Errorf("%q is not an IPv4 address", text)
+			if err != nil {
+				return fmt.Errorf("%q is not an IP address", text)
 			}
 			o.BGP.Peers = append(o.BGP.Peers, peer)
 		}

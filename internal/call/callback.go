@@ -33,7 +33,7 @@ func (s *step) callingBack(e CallingBack) {
 // standIn gives a call that nobody has dialled a caller to ring for. Nothing is ever sent to its anchor.
 func (s *step) standIn(shown routing.Party) {
 	s.StandIn, s.LastLeg, s.Begun = &leg.Leg{ID: callerLeg, State: leg.Preparing, Party: shown}, callerLeg, true
-	s.StandIn.Audio.Anchor, s.StandIn.Session.Remote.Codecs = s.Home, leg.PlayerOffer
+	s.StandIn.Audio.Anchor, s.StandIn.Session.Remote.Codecs = s.Home.IPv4, leg.PlayerOffer
 }
 
 // replaceStandIn makes the leg that has answered the call's caller.

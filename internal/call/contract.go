@@ -24,6 +24,7 @@ import (
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
+	"stayline/internal/call/path"
 	"stayline/internal/call/script"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
@@ -44,9 +45,8 @@ type Env struct {
 	View      *cluster.View
 	Directory directory.Directory
 	Rand      *rand.Rand // Unpredictable in production.
-	// Home is a reachable service address of this server, with the SIP port: the way to a SIP URI,
-	// and to an end whose own address is no longer reachable.
-	Home netip.AddrPort
+	// Home is the way to a SIP URI, and to an end whose own address is no longer reachable.
+	Home path.Home
 	// TLSPort is Home's port for TLS.
 	TLSPort uint16
 	Trunks  Trunks
@@ -54,11 +54,11 @@ type Env struct {
 	SentAt time.Time
 }
 
-func (e *Env) homeFor(transport sip.Transport) netip.AddrPort {
+func (e *Env) homeFor(transport sip.Transport, remote netip.Addr) netip.AddrPort {
 	if transport.Secure() {
-		return netip.AddrPortFrom(e.Home.Addr(), e.TLSPort)
+		return netip.AddrPortFrom(e.Home.For(remote).Addr(), e.TLSPort)
 	}
-	return e.Home
+	return e.Home.For(remote)
 }
 
 type (

@@ -8,6 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
@@ -118,7 +119,9 @@ func (d *dialler) resolved(s *step, e Resolved) {
 		if transport := e.Host.Transport; hostOf(b.Target.Name) == e.Host {
 			var flows []sip.Flow
 			for _, remote := range e.Remotes {
-				flows = append(flows, sip.Flow{Transport: transport, Local: s.env.homeFor(transport), Remote: remote})
+				if home := s.env.homeFor(transport, remote.Addr()); inet.SameFamily(home.Addr(), remote.Addr()) {
+					flows = append(flows, sip.Flow{Transport: transport, Local: home, Remote: remote})
+				}
 			}
 			b.Found(flows...)
 		}
@@ -454,7 +457,7 @@ func (s huntLegs) Flows(trunk string, emergency bool) []sip.Flow {
 	flows := s.Trunks.AllFlows(trunk)
 	for i, flow := range flows {
 		if !s.View.Reachable(flow.Local.Addr()) {
-			flows[i].Local = netip.AddrPortFrom(s.Home.Addr(), flow.Local.Port())
+			flows[i].Local = netip.AddrPortFrom(s.Home.For(flow.Remote.Addr()).Addr(), flow.Local.Port())
 		}
 	}
 	return flows

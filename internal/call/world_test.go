@@ -18,6 +18,7 @@ import (
 	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/call/path"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -41,6 +42,7 @@ type world struct {
 	dir    directory.Directory
 	view   *cluster.View
 	home   netip.AddrPort
+	home6  netip.AddrPort
 
 	ends    []*end
 	hosted  map[ident.CallID]*hosted
@@ -249,7 +251,7 @@ func (w *world) Pace(_ string, now time.Time) time.Time {
 func (w *world) Queued(_ string, now time.Time) bool { return w.lastTurn.After(now) }
 
 func (w *world) env() *call.Env {
-	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: w.home, TLSPort: 5061, Trunks: w}
+	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: path.Home{IPv4: w.home, IPv6: w.home6}, TLSPort: 5061, Trunks: w}
 }
 
 func summary(data []byte) string {

@@ -106,8 +106,8 @@ func (t Transport) DefaultPort() uint16 {
 // Literal reads a host that is an IP address, with or without a port, and so needs no lookup.
 func (t Transport) Literal(host string) (netip.AddrPort, bool) {
 	if remote, err := netip.ParseAddrPort(host); err == nil {
-		return remote, true
+		return netip.AddrPortFrom(remote.Addr().Unmap().WithZone(""), remote.Port()), true
 	}
-	ip, err := netip.ParseAddr(host)
-	return netip.AddrPortFrom(ip, t.DefaultPort()), err == nil
+	ip := AddressOf(host)
+	return netip.AddrPortFrom(ip, t.DefaultPort()), ip.IsValid()
 }

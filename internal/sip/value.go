@@ -26,10 +26,10 @@ func Value(message sipgo.Message, name string) string {
 	return ""
 }
 
-// WithoutPort returns the name or address in a host that may have a port.
+// WithoutPort returns the name or address in a host that may have a port. It keeps any brackets.
 func WithoutPort(host string) string {
-	if name, _, err := net.SplitHostPort(host); err == nil {
-		return name
+	if _, port, err := net.SplitHostPort(host); err == nil {
+		return strings.TrimSuffix(host, ":"+port)
 	}
 	return host
 }

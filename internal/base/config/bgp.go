@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+
+	"stayline/internal/base/inet"
 )
 
 // BGP describes a server's sessions with the routers of its rack.
@@ -26,6 +28,10 @@ func (c *checker) bgp(a Addresses) {
 	c.require(b.PeerAS > 0, "addresses.bgp.peer_as", "give the AS number of the routers, such as 65000")
 	c.require(len(b.Peers) > 0, "addresses.bgp.peers", "list the addresses of this server's routers")
 	for i, ip := range b.Peers {
-		c.require(usable(ip) && !slices.Contains(b.Peers[:i], ip), fmt.Sprint("addresses.bgp.peers.", i), "list each router's IPv4 address once")
+		c.require(usable(ip) && !slices.Contains(b.Peers[:i], ip), fmt.Sprint("addresses.bgp.peers.", i), "list each router's address once")
+	}
+	for _, ip := range a.Own {
+		c.require(len(b.Peers) == 0 || slices.ContainsFunc(b.Peers, func(peer netip.Addr) bool { return inet.SameFamily(peer, ip) }), "addresses.bgp.peers",
+			"add a router's %s address, since only such a session carries the route to %s", inet.FamilyName(ip), ip)
 	}
 }

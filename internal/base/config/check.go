@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 )
 
 const (
@@ -53,11 +54,16 @@ func (n Node) mistakes() []mistake {
 	return c.mistakes
 }
 
-func usable(ip netip.Addr) bool { return ip.Is4() && !ip.IsUnspecified() && !ip.IsMulticast() }
+func usable(ip netip.Addr) bool {
+	if ip.Is6() {
+		return (ip.IsGlobalUnicast() || ip.IsLoopback()) && !ip.Is4In6() && ip.Zone() == ""
+	}
+	return ip.Is4() && !ip.IsUnspecified() && !ip.IsMulticast()
+}
 
 func (c *checker) identity(path string, m Member) {
 	c.require(nodeName.MatchString(string(m.Name)), path+"name", "give a name of letters, digits, dots and dashes, such as s1")
-	c.require(usable(m.Endpoint.Addr()) && m.Endpoint.Port() > 0 && m.Endpoint.Port() <= math.MaxUint16-uint16(ident.PortCount),
+	c.require(usable(m.Endpoint.Addr()) && m.Endpoint.Addr().Is4() && m.Endpoint.Port() > 0 && m.Endpoint.Port() <= math.MaxUint16-uint16(ident.PortCount),
 		path+"endpoint", "give the node's own IPv4 address and the first of %d ports, such as 192.0.2.1:%d", ident.PortCount, DefaultPort)
 }
 
@@ -84,7 +90,7 @@ func (c *checker) addresses(n Node) {
 	c.require(a.MoveTime == 0 || a.Mode != ModeFixed && a.Mode != ModeLoopback, "addresses.move_time", "the network moves no address in the mode %s; remove it", a.Mode)
 	for i, ip := range a.Own {
 		path := fmt.Sprintf("addresses.own.%d", i)
-		c.require(usable(ip), path, "%s is not an IPv4 address of one machine", ip)
+		c.require(usable(ip), path, "%s is not an IPv4 or a routable IPv6 address of one machine", ip)
 		c.require(!slices.Contains(a.Own[:i], ip), path, "%s is listed twice; remove one", ip)
 		c.require(a.Mode != ModeLoopback || ip.IsLoopback(), path, "%s is outside 127.0.0.0/8; use the mode arp, hook or fixed", ip)
 		c.require(a.Mode == ModeFixed || ip != n.Endpoint.Addr(), path, "%s is the node's own address, which must not move; use a spare one, or the mode fixed", ip)
@@ -95,7 +101,7 @@ func (c *checker) addresses(n Node) {
 	}
 	for ip, public := range a.Public {
 		c.require(slices.Contains(a.Own, ip), "addresses.public", "%s is not listed under addresses.own", ip)
-		c.require(usable(public), "addresses.public", "%s is not an IPv4 address of one machine", public)
+		c.require(usable(public) && inet.SameFamily(public, ip), "addresses.public", "%s is not an %s address of one machine", public, inet.FamilyName(ip))
 	}
 }
 

@@ -99,7 +99,7 @@ func (a *Ack) settle(s Side) {
 		answer.Direction = sdp.Inactive
 	}
 	if !s.Audio.Anchor.IsValid() {
-		answer.RTP = s.Advertised(s.Home) // Any address will do in an answer that BYE follows.
+		answer.RTP = s.Advertised(s.home()) // Any address will do in an answer that BYE follows.
 	}
 	s.Session.SetLocal(answer, s.Rand)
 	a.Exchange = a.Exchange.Sent()

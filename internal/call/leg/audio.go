@@ -101,7 +101,7 @@ func (a *Audio) settle(s Side) {
 	if a.Anchor.IsValid() && !a.needsOnward(s) || s.State == Clearing || !a.allocateAt.IsZero() {
 		return
 	}
-	allocation := Allocation{Leg: s.ID, Onward: a.Anchor.IsValid()}
+	allocation := Allocation{Leg: s.ID, IPv6: s.audioOverIPv6(), Onward: a.Anchor.IsValid()}
 	if s.IsPhone() {
 		allocation.Near = s.Path.Flow.Local.Addr()
 	}

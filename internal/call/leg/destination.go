@@ -1,10 +1,12 @@
 package leg
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
@@ -34,8 +36,8 @@ type Destination struct {
 
 func (d *Destination) settle(s Side) {
 	remote := &s.Session.Remote
-	if d.Host != remote.Named.Host {
-		*d = Destination{Host: remote.Named.Host}
+	if host := s.named().Host; d.Host != host {
+		*d = Destination{Host: host}
 	}
 	if d.Service = (netip.Addr{}); s.Audio.Forbidden && s.View.Level >= level.One {
 		d.Service = serviceAddress(s.View, remote.RTP.Addr())
@@ -57,9 +59,10 @@ func (d *Destination) Resolved(s Side, host sip.Host, remotes []netip.AddrPort) 
 		return
 	}
 	var usable []netip.Addr
+	anchor := cmp.Or(s.Audio.Anchor, s.Path.Flow.Local).Addr()
 	for _, remote := range remotes {
 		described := s.Session.Remote
-		if described.RTP = netip.AddrPortFrom(remote.Addr(), described.Named.Port); remote.Addr().Is4() && !s.offers().forbids(&described) {
+		if described.RTP = netip.AddrPortFrom(remote.Addr(), described.Named.Port); inet.SameFamily(remote.Addr(), anchor) && !s.offers().forbids(&described) {
 			usable = append(usable, remote.Addr())
 		}
 	}
@@ -95,7 +98,7 @@ func (l *Leg) aim(spec *media.Spec) {
 		remote.RTP, remote.RTCPPort, spec.Direct = netip.AddrPortFrom(d.Service, remote.RTP.Port()), 0, true
 	case d.Addresses[0].IsValid():
 		remote.RTP, spec.Aliases = netip.AddrPortFrom(d.Addresses[0], remote.Named.Port), [media.MaxAliases]netip.Addr(d.Addresses[1:])
-	case !remote.RTP.IsValid() || l.Audio.Forbidden:
+	case !remote.RTP.IsValid() || l.Audio.Forbidden || !inet.SameFamily(remote.RTP.Addr(), l.Audio.Anchor.Addr()):
 		return
 	}
 	spec.Remote, spec.RemoteRTCP = remote.RTP, remote.RTCP()

@@ -43,7 +43,7 @@ func (s Route) followDialog() {
 // hopOf returns the address of a dialog's next hop, if it is known and may be used. It has a new name looked up.
 func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
 	hop, flow := d.NextHop(), s.Path.Flow
-	if s.IsPhone() || hop.Host == "" || !s.datagrams() && (flow.Transport.Secure()) != hop.Secure() {
+	if s.IsPhone() || hop.Host == "" || !s.datagrams() && flow.Transport.Secure() != hop.Secure() {
 		return netip.AddrPort{}, false
 	}
 	host, lookup := hop.Address(s.transportTo(hop)), &s.Path.Lookup
@@ -76,8 +76,8 @@ func (s Route) mayUse(remote netip.AddrPort) bool {
 	return scopeOf(remote.Addr()) == scopeOf(s.Path.Flow.Remote.Addr()) && !inside(s.View, remote)
 }
 
-func scopeOf(ip netip.Addr) [3]bool {
-	return [...]bool{ip.IsLoopback(), sip.BehindNAT(ip), ip.IsGlobalUnicast()}
+func scopeOf(ip netip.Addr) [4]bool {
+	return [...]bool{ip.Is6(), ip.IsLoopback(), sip.BehindNAT(ip), ip.IsGlobalUnicast()}
 }
 
 func (s Route) askResolver() {
@@ -171,7 +171,7 @@ func (s Route) wayTo(d *dialog.Dialog, remote netip.AddrPort) path.Way {
 	hop, trunk, flow := d.NextHop(), s.TrunkOf(s.Leg), s.Path.Flow
 	flow.Transport = s.transportTo(hop)
 	if !s.View.Reachable(flow.Local.Addr()) {
-		flow.Local = netip.AddrPortFrom(s.Home.Addr(), flow.Local.Port())
+		flow.Local = netip.AddrPortFrom(s.home().Addr(), flow.Local.Port())
 	}
 	way := path.Way{Flow: sip.Flow{Transport: flow.Transport, Local: flow.Local, Remote: remote}, Dial: hop.Host}
 	if _, literal := flow.Transport.Literal(hop.Host); flow.Transport == sip.UDP {

@@ -63,7 +63,7 @@ func (v *oversize) copied(s Side, o *Outgoing) {
 
 func byTCP(flow sip.Flow) path.Way {
 	flow.Transport = sip.TCP
-	return path.Way{Flow: flow, Dial: flow.Remote.Addr().String()}
+	return path.Way{Flow: flow, Dial: sip.HostOf(flow.Remote.Addr())}
 }
 
 func (l *Leg) answersSizeProbe(m sipgo.Message) bool {

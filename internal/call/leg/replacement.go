@@ -73,7 +73,7 @@ func (r *Replacement) invite(s Side) {
 	fresh := s.Dialog
 	fresh.CallID, fresh.RemoteTag, fresh.NextRemote, fresh.Ours = s.NewCallID(), "", 0, true
 	if s.IsPhone() { // linphone answers 486 to a party with whom it already has a call, so the host differs.
-		fresh.Local = "<" + sip.URI(s.LocalUser(), s.Advertised(s.Path.Flow.Local).Addr().String()) + ">"
+		fresh.Local = "<" + sip.URI(s.LocalUser(), sip.HostOf(s.Advertised(s.Path.Flow.Local).Addr())) + ">"
 	}
 	fields := txn.Fields("").With("Require", "replaces").With("Replaces", s.CallID+";to-tag="+s.RemoteTag+";from-tag="+s.LocalTag)
 	fields = fields.With("Referred-By", s.Local) // The only authority that an end which never challenged us can check (§3).

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/call/path"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
@@ -109,6 +110,7 @@ func (s Route) trunkWay(near netip.AddrPort) (way path.Way, found bool) {
 	if _, known := s.View.Trunks[s.Trunk]; len(flows) == 0 && known && !s.TrunkMoves(s.Trunk) {
 		flows = s.hosts()
 	}
+	flows = slices.DeleteFunc(slices.Clone(flows), func(f sip.Flow) bool { return !inet.SameFamily(f.Local.Addr(), near.Addr()) })
 	if way.Flow, found = from.Among(s.safe(path.Reachable(s.View, flows))); !found || way.Flow.Transport == sip.UDP {
 		return way, found
 	}
@@ -156,7 +158,7 @@ func (s Route) returnToPin() {
 // sendFromHome gives the end a flow from this server. A phone is looked for all the same, until it answers there.
 func (s Route) sendFromHome() {
 	old := s.Path.Flow
-	home := s.Home
+	home := s.home()
 	if old.Transport.Secure() {
 		home = netip.AddrPortFrom(home.Addr(), old.Local.Port())
 	}
@@ -261,7 +263,7 @@ const freshCall = 2 * time.Second
 
 // mayLeave reports whether the end should be moved off a leaving address now.
 func (s Route) mayLeave() bool {
-	return s.State == Up && !s.Session.RefusesChange && !s.View.Leaving(s.Home.Addr())
+	return s.State == Up && !s.Session.RefusesChange && !s.View.Leaving(s.home().Addr())
 }
 
 func (s Route) leaving() bool { return s.View.Leaving(s.Path.Flow.Local.Addr()) && s.mayLeave() }

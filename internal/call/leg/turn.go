@@ -82,6 +82,7 @@ type Trunks interface {
 type Allocation struct {
 	Leg  ID
 	Near netip.Addr
+	IPv6 bool
 	// Onward says that the end has an anchor which still works.
 	Onward bool
 }
@@ -125,10 +126,9 @@ type Turn struct {
 	View      *cluster.View
 	Directory directory.Directory
 	Rand      *rand.Rand
-	// Home is a reachable service address of this server, with the SIP port.
-	Home   netip.AddrPort
-	Trunks Trunks
-	Call   Call
+	Home      path.Home
+	Trunks    Trunks
+	Call      Call
 	// FaultAt is the start of the outage of which the step's event tells, if it does.
 	FaultAt time.Time
 	Effects

@@ -110,7 +110,7 @@ func (w wire) introduction() txn.Fields { return w.contact().With("Allow", allow
 func (w wire) contact() txn.Fields {
 	flow := w.Path.Flow
 	if w.Route().redirected() {
-		flow.Local = w.Home
+		flow.Local = w.home()
 		w.Life.Reroute() // Its requests may go there from now on, and nothing watches that address for it.
 	}
 	return txn.Fields("").With("Contact", w.Contact(w.origin(flow)))

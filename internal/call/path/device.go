@@ -56,7 +56,7 @@ func likenessOf(contact registrar.Contact, flow sip.Flow, target string) likenes
 		return sameSocket
 	case flow.Transport == sip.TCP && contact.Flows[i].Transport == sip.UDP:
 		// A phone that has learned its public address on one transport may still name its private one on the other.
-		if public := flow.Remote.Addr().String(); registered.Host == used.Host || registered.Host == public || used.Host == public {
+		if public := sip.HostOf(flow.Remote.Addr()); registered.Host == used.Host || registered.Host == public || used.Host == public {
 			return sameMachine
 		}
 	}

@@ -85,7 +85,7 @@ func AllUnknown(view *cluster.View, contacts []registrar.Contact) bool {
 
 // ToPhone returns the way to a registered device: its flows that still work or, failing that, UDP from home, which
 // reaches a phone that is behind no filter.
-func ToPhone(view *cluster.View, home netip.AddrPort, contact registrar.Contact) (Path, bool) {
+func ToPhone(view *cluster.View, home Home, contact registrar.Contact) (Path, bool) {
 	if flows := Reachable(view, contact.Flows); len(flows) > 0 {
 		return Path{Flow: flows[0], Spare: flows[1:], Device: contact.Device}, true
 	}
@@ -93,7 +93,7 @@ func ToPhone(view *cluster.View, home netip.AddrPort, contact registrar.Contact)
 	if i < 0 {
 		return Path{}, false
 	}
-	p := Path{Flow: sip.Flow{Local: home, Remote: contact.Flows[i].Remote}, Device: contact.Device}
+	p := Path{Flow: sip.Flow{Local: home.For(contact.Flows[i].Remote.Addr()), Remote: contact.Flows[i].Remote}, Device: contact.Device}
 	if p.Guessed = !slices.Contains(contact.Flows, p.Flow); p.Guessed {
 		p.Proxy.IP = contact.Flows[0].Local.Addr()
 	}

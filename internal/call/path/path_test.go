@@ -29,11 +29,11 @@ func device(name string, flows ...sip.Flow) registrar.Contact {
 }
 
 func TestPhoneWhoseAddressIsGoneIsTriedFromHomeOnlyOverUDP(t *testing.T) {
-	p, found := ToPhone(view, home, device("desk", flow(sip.UDP, gone, 1)))
+	p, found := ToPhone(view, Home{IPv4: home}, device("desk", flow(sip.UDP, gone, 1)))
 	if !found || p.Flow != flow(sip.UDP, home, 1) || !p.Guessed || !p.Proxy.Gone(view) {
 		t.Errorf("%+v", p)
 	}
-	if _, found := ToPhone(view, home, device("desk", flow(sip.TLS, gone, 1))); found {
+	if _, found := ToPhone(view, Home{IPv4: home}, device("desk", flow(sip.TLS, gone, 1))); found {
 		t.Error("a TLS phone is tried over UDP")
 	}
 }

@@ -299,7 +299,7 @@ func (l *Latch) ifPlausible(asked netip.AddrPort) netip.AddrPort {
 // more private than the signalling's is behind the end's NAT, and here would be some machine of ours.
 func plausible(asked, signal netip.Addr) bool {
 	switch {
-	case !asked.Is4():
+	case !asked.IsValid():
 		return false
 	case asked == signal:
 		return true
@@ -308,7 +308,7 @@ func plausible(asked, signal netip.Addr) bool {
 	case private(asked):
 		return private(signal)
 	}
-	return asked.IsGlobalUnicast() && asked.As4()[0] != 0
+	return asked.IsGlobalUnicast() && (asked.Is6() || asked.As4()[0] != 0)
 }
 
 var carrierNAT = netip.MustParsePrefix("100.64.0.0/10") // RFC 6598

@@ -9,6 +9,8 @@
 //
 //	byte 0              1    7      13     17           21           25         29       31
 //	     detour, kind | to | from | call | call epoch | from epoch | to epoch | length | packet
+//
+// A wide entry is for IPv6, and so needs level 2. It has the top bit of its first byte set, and 18 bytes each for to and from.
 package link
 
 import (
@@ -29,8 +31,10 @@ const (
 	headerSize      = 29
 	tagSize         = 16
 	entryHeaderSize = 31
+	wideFlag        = 0x80
+	wideExtra       = 12 // For each address.
 
-	// MaxPacket is the largest packet that fits a bundle.
+	// MaxPacket is the largest packet that fits a bundle, unless its entry is wide.
 	MaxPacket = engine.MaxPayload - headerSize - entryHeaderSize - tagSize
 )
 
@@ -87,9 +91,21 @@ type Entry struct {
 	Data    []byte
 }
 
+func (e *Entry) wide() bool { return e.To.Addr().Is6() || e.From.Addr().Is6() }
+
+func (e *Entry) size() int {
+	if e.wide() {
+		return entryHeaderSize + 2*wideExtra + len(e.Data)
+	}
+	return entryHeaderSize + len(e.Data)
+}
+
 func (e *Entry) appendTo(b []byte) []byte {
-	b = append(b, byte(e.Detour)<<4|byte(e.Kind))
-	b = appendAddrPort(appendAddrPort(b, e.To), e.From)
+	if first := byte(e.Detour)<<4 | byte(e.Kind); e.wide() {
+		b = appendWide(appendWide(append(b, first|wideFlag), e.To), e.From)
+	} else {
+		b = appendAddrPort(appendAddrPort(append(b, first), e.To), e.From)
+	}
 	b = binary.BigEndian.AppendUint32(b, e.Call)
 	b = binary.BigEndian.AppendUint32(b, uint32(e.Epoch))
 	b = binary.BigEndian.AppendUint32(b, uint32(e.FromEpoch))
@@ -101,19 +117,27 @@ func (e *Entry) appendTo(b []byte) []byte {
 // appendEntries decodes a bundle's entries, which share its memory.
 func appendEntries(entries []Entry, b []byte) []Entry {
 	for len(b) >= entryHeaderSize && b[0] != 0 {
-		end := entryHeaderSize + int(binary.BigEndian.Uint16(b[29:]))
-		if end > len(b) {
+		extra := int(b[0]/wideFlag) * 2 * wideExtra
+		rest := b[extra:] // Here the fields after the addresses are in their usual places.
+		if len(rest) < entryHeaderSize {
+			break
+		}
+		end := entryHeaderSize + int(binary.BigEndian.Uint16(rest[29:]))
+		if end > len(rest) {
 			break
 		}
 		entries = append(entries, Entry{
-			Kind: Kind(b[0] & 0x0f), Detour: Detour(b[0] >> 4), To: readAddrPort(b[1:]), From: readAddrPort(b[7:]),
-			Call:      binary.BigEndian.Uint32(b[13:]),
-			Epoch:     ident.Epoch(binary.BigEndian.Uint32(b[17:])),
-			FromEpoch: ident.Epoch(binary.BigEndian.Uint32(b[21:])),
-			ToEpoch:   ident.Epoch(binary.BigEndian.Uint32(b[25:])),
-			Data:      b[entryHeaderSize:end:end],
+			Kind: Kind(b[0] & 0x0f), Detour: Detour(b[0] &^ wideFlag >> 4), To: readAddrPort(b[1:]), From: readAddrPort(b[7:]),
+			Call:      binary.BigEndian.Uint32(rest[13:]),
+			Epoch:     ident.Epoch(binary.BigEndian.Uint32(rest[17:])),
+			FromEpoch: ident.Epoch(binary.BigEndian.Uint32(rest[21:])),
+			ToEpoch:   ident.Epoch(binary.BigEndian.Uint32(rest[25:])),
+			Data:      rest[entryHeaderSize:end:end],
 		})
-		b = b[end:]
+		if e := &entries[len(entries)-1]; extra > 0 {
+			e.To, e.From = readWide(b[1:]), readWide(b[7+wideExtra:])
+		}
+		b = rest[end:]
 	}
 	return entries
 }
@@ -125,6 +149,15 @@ func appendAddrPort(b []byte, at netip.AddrPort) []byte {
 
 func readAddrPort(b []byte) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(b)), binary.BigEndian.Uint16(b[4:]))
+}
+
+func appendWide(b []byte, at netip.AddrPort) []byte {
+	ip := at.Addr().As16()
+	return binary.BigEndian.AppendUint16(append(b, ip[:]...), at.Port())
+}
+
+func readWide(b []byte) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(b)).Unmap(), binary.BigEndian.Uint16(b[16:]))
 }
 
 func cipherOf(secret keys.Secret, sender ident.Incarnation) cipher.AEAD {

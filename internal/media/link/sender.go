@@ -48,7 +48,7 @@ func (l *Link) NewSender(allowed func() bool) *Sender {
 
 // Send copies the entry into the peer's train, which leaves when it is full or at Flush.
 func (s *Sender) Send(to Peer, e *Entry) {
-	if len(e.Data) > MaxPacket {
+	if e.size() > entryHeaderSize+MaxPacket {
 		engine.Oversize.Inc()
 		return
 	}
@@ -62,7 +62,7 @@ func (s *Sender) Send(to Peer, e *Entry) {
 		t.to, s.open[to.Incarnation] = to, t
 		t.begin(0)
 	}
-	switch end, needed := t.last+bundleSize, entryHeaderSize+len(e.Data)+tagSize; {
+	switch end, needed := t.last+bundleSize, e.size()+tagSize; {
 	case len(t.buffer)+needed <= end || len(t.buffer) == headerSize:
 	case end == maxTrain*bundleSize || headerSize+needed > bundleSize || len(t.buffer)+tagSize > end:
 		s.send(t)

@@ -58,7 +58,7 @@ func (r *Relay) Expect(ip netip.Addr) {
 		t.expected = r.now()
 		r.tenures[ip] = t
 	}
-	if _, known := r.tenures[ip]; known || r.closed || !ip.Is4() || r.engine.Hold(ip) != nil {
+	if _, known := r.tenures[ip]; known || r.closed || !ip.IsValid() || r.engine.Hold(ip) != nil {
 		return
 	}
 	r.tenures[ip] = tenure{since: r.now()}
@@ -75,8 +75,6 @@ func (r *Relay) hold(ip netip.Addr, until clock.Boot) error {
 	switch {
 	case r.closed:
 		return fmt.Errorf("hold %s: the relay is closed", ip)
-	case !ip.Is4():
-		return fmt.Errorf("hold %s: a service address must be IPv4", ip)
 	case ip == r.config.Endpoint.Addr() && overlaps(r.config.Media, r.config.Endpoint.Port(), int(ident.PortCount)):
 		return fmt.Errorf("hold %s: the audio ports include those of the node's endpoint", ip)
 	case r.tenures[ip].held:

@@ -31,7 +31,7 @@ func overlaps(m config.Media, first uint16, count int) bool {
 
 func (r *Relay) isAnchor(at netip.AddrPort) bool {
 	m := r.config.Media
-	return at.Addr().Is4() && at.Port()%2 == 0 && at.Port() >= m.FirstPort && at.Port() < m.LastPort
+	return at.IsValid() && at.Port()%2 == 0 && at.Port() >= m.FirstPort && at.Port() < m.LastPort
 }
 
 // Reserve implements media.Relay.

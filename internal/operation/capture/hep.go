@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/sip"
 )
 
@@ -50,6 +51,8 @@ const (
 	chunkProtocol        = 2
 	chunkSource          = 3
 	chunkDestination     = 4
+	chunkSource6         = 5
+	chunkDestination6    = 6
 	chunkSourcePort      = 7
 	chunkDestinationPort = 8
 	chunkSeconds         = 9
@@ -78,10 +81,14 @@ func hepPacket(m Message, node ident.NodeName) []byte {
 		packet, _ = binary.Append(packet, binary.BigEndian, [3]uint16{0, kind, uint16(6 + binary.Size(value))})
 		packet, _ = binary.Append(packet, binary.BigEndian, value) // Every value has a fixed size.
 	}
-	add(chunkFamily, uint8(syscall.AF_INET))
+	source, destination := uint16(chunkSource), uint16(chunkDestination)
+	if from.Addr().Unmap().Is6() {
+		source, destination = chunkSource6, chunkDestination6
+	}
+	add(chunkFamily, uint8(inet.Family(from.Addr().Unmap())))
 	add(chunkProtocol, protocol)
-	add(chunkSource, from.Addr().Unmap().AsSlice())
-	add(chunkDestination, to.Addr().Unmap().AsSlice())
+	add(source, from.Addr().Unmap().AsSlice())
+	add(destination, to.Addr().Unmap().AsSlice())
 	add(chunkSourcePort, from.Port())
 	add(chunkDestinationPort, to.Port())
 	add(chunkSeconds, uint32(m.At.Unix()))

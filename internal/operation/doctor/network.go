@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,8 +79,14 @@ func (e *exam) addresses() {
 		return
 	}
 	for _, ip := range a.Own {
-		onLink := func(n setup.Network) bool { return n.Interface == a.Interface && n.Prefix.Contains(ip) }
-		if a.Mode == config.ModeARP && !slices.ContainsFunc(networks, onLink) {
+		hasIPv6 := func(n setup.Network) bool {
+			return n.Prefix.Addr().Is6() && (a.Interface == "" || n.Interface == a.Interface)
+		}
+		if ip.Is6() && !slices.ContainsFunc(networks, hasIPv6) {
+			e.note(Failure, check, "%s needs IPv6, which is off here; set net.ipv6.conf.%s.disable_ipv6 to 0", ip, cmp.Or(a.Interface, "all"))
+			return
+		}
+		if a.Mode == config.ModeARP && !setup.OnLink(networks, a.Interface, ip) {
 			e.note(Failure, check, "%s is not on the subnet of an interface called %s; mend addresses.interface or addresses.own", ip, a.Interface)
 			return
 		}

@@ -63,7 +63,7 @@ func Segments(a config.Addresses, networks []Network) (segments []netip.Prefix) 
 		return nil
 	}
 	for _, n := range networks {
-		if subnet := n.Prefix.Masked(); n.Interface == a.Interface && subnet.Addr().Is4() && !subnet.IsSingleIP() && !slices.Contains(segments, subnet) {
+		if subnet := n.Prefix.Masked(); n.Interface == a.Interface && (subnet.Addr().Is4() || subnet.Addr().IsGlobalUnicast()) && !subnet.IsSingleIP() && !slices.Contains(segments, subnet) {
 			segments = append(segments, subnet)
 		}
 	}
@@ -154,11 +154,15 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 			node.Addresses.Interface = networks[home].Interface
 			bgp := &node.Addresses.BGP
 			all := bgp.Peers
-			if bgp.Peers = slices.DeleteFunc(slices.Clone(all), func(peer netip.Addr) bool { return !networks[home].Prefix.Contains(peer) }); len(bgp.Peers) == 0 {
+			if bgp.Peers = slices.DeleteFunc(slices.Clone(all), func(peer netip.Addr) bool {
+				return !networks[home].Prefix.Contains(peer) && (peer.Is4() || !OnLink(networks, networks[home].Interface, peer))
+			}); len(bgp.Peers) == 0 {
 				return node, fmt.Errorf("none of the routers %v is on this machine's subnet, %s; add its routers to --bgp-peers", all, networks[home].Prefix.Masked())
 			}
 		case config.ModeARP:
-			shared := slices.IndexFunc(networks, func(n Network) bool { return allWithin(n.Prefix, node) })
+			shared := slices.IndexFunc(networks, func(n Network) bool {
+				return !slices.ContainsFunc(node.Addresses.Own, func(ip netip.Addr) bool { return !OnLink(networks, n.Interface, ip) })
+			})
 			if shared < 0 {
 				return node, fmt.Errorf("no interface of this machine is on the subnet of its service addresses %v, so ARP cannot move them; choose others, or use --bgp-peers or --hook", node.Addresses.Own)
 			}
@@ -169,8 +173,9 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 	return config.Node{}, fmt.Errorf("this machine has none of the addresses %v; run the command on one that does", invited)
 }
 
-func allWithin(subnet netip.Prefix, node config.Node) bool {
-	return !slices.ContainsFunc(node.Addresses.Own, func(ip netip.Addr) bool { return !subnet.Contains(ip) })
+// OnLink reports whether an address is in a subnet of the interface.
+func OnLink(networks []Network, name string, ip netip.Addr) bool {
+	return slices.ContainsFunc(networks, func(n Network) bool { return n.Interface == name && n.Prefix.Contains(ip) })
 }
 
 // shareWithService gives the service a folder to write in, and lets it read some files.

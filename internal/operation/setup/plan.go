@@ -88,6 +88,7 @@ func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.N
 
 func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node, error) {
 	spare, err := expand(o.Addresses)
+	spare4, spare6 := slices.DeleteFunc(slices.Clone(spare), netip.Addr.Is6), slices.DeleteFunc(slices.Clone(spare), netip.Addr.Is4)
 	routed := len(o.BGP.Peers) > 0 || o.BGP.AS != 0 || o.BGP.PeerAS != 0 || o.BGP.PasswordFile != ""
 	switch {
 	case err != nil:
@@ -101,6 +102,8 @@ func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node
 	case !o.Fixed && !o.MembersOnly && len(spare) < len(o.Machines):
 		return nil, fmt.Errorf("give at least %d spare IP addresses with --addresses, for phones to use and survivors to take over; "+
 			"or --fixed, which does not protect phones behind NAT", len(o.Machines))
+	case len(spare4) > 0 && len(spare6) > 0 && min(len(spare4), len(spare6)) < len(o.Machines):
+		return nil, fmt.Errorf("give at least %d addresses each of IPv4 and IPv6, so that every machine has both", len(o.Machines))
 	}
 	if taken == nil {
 		taken = map[string]bool{}
@@ -117,7 +120,7 @@ func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node
 		if node.Name == "" {
 			node.Name = freeName(o.MembersOnly, taken)
 		}
-		own := spare[i*len(spare)/len(o.Machines) : (i+1)*len(spare)/len(o.Machines)]
+		own := slices.Concat(share(spare4, i, len(o.Machines)), share(spare6, i, len(o.Machines)))
 		claims := []string{string(node.Name), node.Endpoint.Addr().String()}
 		for _, ip := range own {
 			claims = append(claims, ip.String())
@@ -143,6 +146,8 @@ func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node
 	}
 	return nodes, nil
 }
+
+func share(ips []netip.Addr, i, of int) []netip.Addr { return ips[i*len(ips)/of : (i+1)*len(ips)/of] }
 
 func freeName(memberOnly bool, taken map[string]bool) ident.NodeName {
 	letter := "s"
@@ -181,8 +186,8 @@ func expand(ranges []string) (ips []netip.Addr, err error) {
 		}
 		first, _ := netip.ParseAddr(from)
 		last, _ := netip.ParseAddr(to)
-		if !first.Is4() || !last.Is4() || last.Less(first) {
-			return nil, fmt.Errorf("write %q as an IPv4 address, or as a range such as 192.0.2.10-192.0.2.15", text)
+		if !first.IsValid() || first.BitLen() != last.BitLen() || last.Less(first) {
+			return nil, fmt.Errorf("write %q as an IP address, or as a range such as 192.0.2.10-192.0.2.15", text)
 		}
 		for ip := first; ip.IsValid() && !last.Less(ip); ip = ip.Next() {
 			if ips = append(ips, ip); len(ips) > maxRange {

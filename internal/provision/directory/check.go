@@ -38,7 +38,7 @@ var (
 	label        = newForm(`[^\p{Cc}\x{FFFD}/ ](?:[^\p{Cc}\x{FFFD}/]*[^\p{Cc}\x{FFFD}/ ])?`, "a name without a slash or a line break")
 	trunkName    = newForm(`[A-Za-z0-9][\w.-]*`, "letters, digits, dots and dashes")
 	hostName     = newForm(`[A-Za-z0-9][\w.-]*`, "a DNS name or an IPv4 address, such as acme.example.com")
-	hostPort     = newForm(`[A-Za-z0-9][\w.-]*(?::(?:[1-9]\d{0,3}|[1-5]\d{4}|6[0-4]\d{3}|65[0-4]\d\d|655[0-2]\d|6553[0-5]))?`, "a DNS name or an IPv4 address, with or without a port")
+	hostPort     = newForm(`(?:[A-Za-z0-9][\w.-]*|\[[\dA-Fa-f:.]+\])(?::(?:[1-9]\d{0,3}|[1-5]\d{4}|6[0-4]\d{3}|65[0-4]\d\d|655[0-2]\d|6553[0-5]))?`, "a DNS name, an IPv4 address or an IPv6 one in brackets, with or without a port")
 	extension    = newForm(`[\w*+][\w.*+-]*`, "digits or letters, such as 100")
 	quotable     = newForm(`[^\p{Cc}\x{FFFD}"\\]+`, "one line of text without quotes or backslashes")
 	e164         = newForm(`\+[1-9]\d{2,14}`, "a number in E.164 form with its plus, such as +12025550100")
@@ -155,15 +155,18 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 	if t.Register && t.Username == "" {
 		e.fail(at, "register", "a trunk that registers needs a username")
 	}
-	if ip, _ := netip.ParseAddr(t.Address); t.Pinned() && !ip.Is4() {
+	if !bracketsHoldIPv6(t.Host) {
+		e.fail(at, "host", "host %q must have an IPv6 address between its brackets", t.Host)
+	}
+	if ip, _ := netip.ParseAddr(t.Address); t.Pinned() && (!ip.IsValid() || ip.Is4In6() || ip.Zone() != "") {
 		e.fail(at, "address", "address %q must be one of the cluster's service addresses, or any", t.Address)
 	}
 	if t.Address == AnyAddress && (t.Register || t.Transport != "" && t.Transport != "udp") {
 		e.fail(at, "address", "address any is for a trunk on UDP that does not register")
 	}
 	for i, source := range t.Sources {
-		if !source.Addr().Is4() || source.Bits() < 8 {
-			e.fail(at, fmt.Sprint("sources.", i), "source %s must be an IPv4 network no wider than /8, or strangers could pose as the carrier", source)
+		if !narrow(source) {
+			e.fail(at, fmt.Sprint("sources.", i), "source %s must be an IPv4 network no wider than /8 or an IPv6 one no wider than /28, or strangers could pose as the carrier", source)
 		}
 	}
 }

@@ -14,6 +14,9 @@ func (c Change) Fits(l level.Level) error {
 			return Problems{{Path: fmt.Sprintf("file.routes.%d.prefix", i), Message: err.Error()}}
 		}
 	}
+	if err := l.Require(level.Two, "IPv6"); err != nil && c.File.firstIPv6() != "" {
+		return Problems{{Path: c.File.firstIPv6(), Message: err.Error()}}
+	}
 	refusal, refused := errors.AsType[level.Refusal](level.Check(l, c))
 	if !refused {
 		return nil

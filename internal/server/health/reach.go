@@ -133,7 +133,7 @@ func (r *Reach) NoteInvite(id ident.CallID, flow sip.Flow) {
 // NoteFarEnd is called for an end that a drain moves to this server's anchors while its signalling stays on the old
 // address. Nothing else would show that its audio cannot follow.
 func (r *Reach) NoteFarEnd(flow sip.Flow) {
-	if own := r.Addresses.Usable(netip.Addr{}); len(own) > 0 && flow.Transport == sip.UDP {
+	if own := r.Addresses.Usable(flow.Remote.Addr()); len(own) > 0 && flow.Transport == sip.UDP {
 		flow.Local = netip.AddrPortFrom(own[0], flow.Local.Port())
 		if r.addTarget(flow, maxTargets); r.far == nil || len(r.far) >= maxFar {
 			r.far = map[netip.AddrPort]bool{}

@@ -48,7 +48,7 @@ func (r *Reach) sampleTargets(urgent bool) {
 	}
 	r.sampledAt[urgent] = r.Now()
 	if urgent {
-		r.addSample(r.carriers(own[0]))
+		r.addSample(r.carriers())
 	}
 	r.samplePhones()
 }
@@ -64,9 +64,9 @@ func (r *Reach) addSample(flows []sip.Flow) {
 	}
 }
 
-// carriers returns flows to a few trunks. One that is pinned to another server is asked from the given address,
+// carriers returns flows to a few trunks. One that is pinned to another server is asked from one of our addresses,
 // unless that would take a connection.
-func (r *Reach) carriers(from netip.Addr) (flows []sip.Flow) {
+func (r *Reach) carriers() (flows []sip.Flow) {
 	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
 		ways := r.Trunks.Flows(name)
 		if len(ways) == 0 {
@@ -74,8 +74,8 @@ func (r *Reach) carriers(from netip.Addr) (flows []sip.Flow) {
 		}
 		if flow := ways[0]; r.sendsFrom(flow.Local.Addr()) {
 			flows = append(flows, flow)
-		} else if flow.Transport == sip.UDP {
-			flow.Local = netip.AddrPortFrom(from, flow.Local.Port())
+		} else if own := r.Addresses.Usable(flow.Remote.Addr()); len(own) > 0 && flow.Transport == sip.UDP {
+			flow.Local = netip.AddrPortFrom(own[0], flow.Local.Port())
 			flows = append(flows, flow)
 		}
 	}

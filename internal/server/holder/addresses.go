@@ -69,9 +69,9 @@ type Addresses struct {
 	refused map[netip.Addr]int
 	// drawnAway has the addresses that are being given up, or last were, to an heir that has drawn them already.
 	drawnAway map[netip.Addr]bool
-	// home is the result of Home under homeView, which is nil once the held addresses have changed.
-	home     netip.Addr
-	homeView *cluster.View
+	// home4 and home6 serve Home under homeView, which is nil once the held addresses have changed.
+	home4, home6 netip.Addr
+	homeView     *cluster.View
 }
 
 type heldAddress struct {
@@ -99,7 +99,7 @@ func NewAddresses(cfg AddressesConfig) *Addresses {
 
 // Claim writes this server in as the holder of what is new, orphaned or no longer as configured.
 func (a *Addresses) Claim() {
-	for _, own := range a.Own {
+	for _, own := range a.admitted() {
 		stored, known := a.View.Addresses[own.IP]
 		switch {
 		case !known:
@@ -248,7 +248,7 @@ func (a *Addresses) hold(address cluster.Address) {
 
 // Served reports whether each address that this node brings has a live holder.
 func (a *Addresses) Served() bool {
-	return !slices.ContainsFunc(a.Own, func(own cluster.Address) bool {
+	return !slices.ContainsFunc(a.admitted(), func(own cluster.Address) bool {
 		holder := a.View.Addresses[own.IP].Holder
 		return !a.View.Live(holder) || holder == a.Self && !a.Holds(own.IP)
 	})

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
+	"stayline/internal/call/path"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
@@ -120,11 +121,12 @@ func (o *Owner) reinstall(c *hosted, needed func(*anchor) bool) {
 // requestAnchor asks again until a holder answers: the first may be dead and not yet known to be.
 func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
 	ip := wanted.Near
-	if !o.Addresses.Lasting(ip) && o.Addresses.Holds(c.near) {
+	suits := func(ip netip.Addr) bool { return ip.Is6() == wanted.IPv6 && o.Addresses.Lasting(ip) }
+	if !suits(ip) && o.Addresses.Holds(c.near) {
 		ip = c.near // Both anchors then go to one heir.
 	}
-	if !o.Addresses.Lasting(ip) {
-		ip = o.Addresses.Home()
+	if !suits(ip) {
+		ip = o.Addresses.Home(wanted.IPv6)
 	}
 	o.tickets++
 	ticket := o.tickets
@@ -186,4 +188,8 @@ func (o *Owner) reportFor(c *hosted, report media.Report) {
 		// Until it has saved that the end is back, the next heir would bill none of the outage. And a caller speaks after a beep.
 		o.wake(c)
 	}
+}
+
+func (o *Owner) home() path.Home {
+	return path.Home{IPv4: netip.AddrPortFrom(o.Addresses.Home(false), o.SIPPort), IPv6: netip.AddrPortFrom(o.Addresses.Home(true), o.SIPPort)}
 }

@@ -99,7 +99,7 @@ func routeFields(name string, routes []string) (fields txn.Fields) {
 
 // Hop is where §12.2.1.1 sends a dialog's requests.
 type Hop struct {
-	// Host is a name or an IPv4 address; empty if the URI has neither.
+	// Host is a name or an address, as in a URI; empty if the URI has neither.
 	Host string
 	Port int
 	// Transport is the one that the URI asks for, if any.
@@ -114,8 +114,12 @@ func (d *Dialog) NextHop() Hop {
 	if hop.Transport, _ = parameter(uri, "transport"); uri.IsEncrypted() {
 		hop.Transport = "tls"
 	}
-	if strings.Contains(hop.Host, ":") || !strings.HasPrefix(strings.ToLower(uri.Scheme), "sip") {
+	ip := sip.AddressOf(hop.Host)
+	if strings.Contains(hop.Host, ":") && !ip.IsValid() || !strings.HasPrefix(strings.ToLower(uri.Scheme), "sip") {
 		return Hop{}
+	}
+	if ip.IsValid() {
+		hop.Host = sip.HostOf(ip)
 	}
 	return hop
 }

@@ -111,7 +111,7 @@ func readContact(contact *sipgo.ContactHeader, flow sip.Flow) asked {
 }
 
 func isSource(host string, port int, flow sip.Flow) bool {
-	return host == flow.Remote.Addr().String() && cmp.Or(port, int(flow.Transport.DefaultPort())) == int(flow.Remote.Port())
+	return sip.AddressOf(host) == flow.Remote.Addr() && cmp.Or(port, int(flow.Transport.DefaultPort())) == int(flow.Remote.Port())
 }
 
 func shortHash(text string) string {

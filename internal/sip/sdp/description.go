@@ -20,7 +20,7 @@ const (
 
 // Description is one side's view of a session.
 type Description struct {
-	// RTP is unset when the address is 0.0.0.0, or is no IPv4 address. Named then has the latter.
+	// RTP is unset when the address is 0.0.0.0 or ::, or is a name. Named then has the latter.
 	RTP   netip.AddrPort `cbor:"1,keyasint,omitzero"`
 	Named Named          `cbor:"140,keyasint,omitzero" level:"1"`
 	// RTCPPort is set when RTCP is not on the port after RTP's (RFC 3605).
@@ -90,6 +90,14 @@ type Origin struct {
 	Address netip.Addr `cbor:"3,keyasint"`
 }
 
+// connection returns an address as the o= and c= lines give it.
+func connection(ip netip.Addr) string {
+	if ip.Is6() {
+		return "IN IP6 " + ip.String()
+	}
+	return "IN IP4 " + ip.String()
+}
+
 // Write returns the description as text.
 func (d *Description) Write(origin Origin) []byte {
 	text := make([]byte, 0, 384)
@@ -99,8 +107,8 @@ func (d *Description) Write(origin Origin) []byte {
 		}
 		text = append(text, "\r\n"...)
 	}
-	line("v=0\r\no=- ", number(origin.Session), " ", number(origin.Version), " IN IP4 ", origin.Address.String())
-	line("s=-\r\nc=IN IP4 ", d.RTP.Addr().String(), "\r\nt=0 0")
+	line("v=0\r\no=- ", number(origin.Session), " ", number(origin.Version), " ", connection(origin.Address))
+	line("s=-\r\nc=", connection(d.RTP.Addr()), "\r\nt=0 0")
 	if d.WebRTC != nil {
 		line(d.WebRTC.sessionLines())
 	}

@@ -143,8 +143,8 @@ func parseStream(session, stream *section) (Description, error) {
 	switch ip, _ := netip.ParseAddr(host); {
 	case ip.IsUnspecified():
 		d.Direction |= SendOnly // RFC 2543's hold (RFC 3264 §8.4).
-	case ip.Unmap().Is4():
-		d.RTP = netip.AddrPortFrom(ip.Unmap(), port)
+	case ip.IsValid():
+		d.RTP = netip.AddrPortFrom(ip.Unmap().WithZone(""), port)
 	case len(host) > maxValue:
 		return Description{}, errors.New("the address in the c= line is too long")
 	default:

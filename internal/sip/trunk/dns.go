@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/sip"
 )
 
@@ -24,6 +25,8 @@ const (
 	maxHosts   = 16
 	// srvPatience is how long SRV may hold up a URI on TCP or TLS whose name has an address of its own.
 	srvPatience = time.Second
+	// aaaaPatience is the same for AAAA, once a name has an IPv4 address.
+	aaaaPatience = 300 * time.Millisecond
 )
 
 // Records is the part of net.Resolver that DNS uses.
@@ -32,8 +35,11 @@ type Records interface {
 	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
-// DNS is a Resolver by SRV and A records (RFC 3263 §4.2).
+// DNS is a Resolver by SRV, A and AAAA records (RFC 3263 §4.2).
 type DNS struct {
+	// IPv6, if set, reports whether AAAA records are of use.
+	IPv6 func() bool
+
 	ctx     context.Context
 	records Records
 	lookups errgroup.Group
@@ -108,24 +114,52 @@ func (d *DNS) resolve(ctx context.Context, host string, transport sip.Transport)
 	found, errs := make([][]netip.Addr, len(targets)), make([]error, len(targets))
 	var lookups sync.WaitGroup // Side by side, so that one without an answer takes no time from the others.
 	for i, target := range targets {
-		lookups.Go(func() { found[i], errs[i] = d.records.LookupNetIP(ctx, "ip4", target.Target) })
+		lookups.Go(func() { found[i], errs[i] = d.addresses(ctx, target.Target) })
 	}
 	lookups.Wait()
 	err = errors.Join(append(errs, err)...)
 	var remotes []netip.AddrPort
+	count := map[int]int{}
 	for i, target := range targets {
 		ips := found[i]
-		slices.SortFunc(ips, netip.Addr.Compare)
+		slices.SortFunc(ips, func(a, b netip.Addr) int { return a.Unmap().Compare(b.Unmap()) })
 		for _, ip := range ips {
-			if remote := netip.AddrPortFrom(ip.Unmap(), target.Port); len(remotes) < maxHosts && !slices.Contains(remotes, remote) {
+			if remote := netip.AddrPortFrom(ip.Unmap(), target.Port); count[inet.Family(remote.Addr())] < maxHosts && !slices.Contains(remotes, remote) {
+				count[inet.Family(remote.Addr())]++
 				remotes = append(remotes, remote)
 			}
 		}
 	}
 	if len(remotes) == 0 {
-		return nil, cmp.Or(err, fmt.Errorf("%s has no IPv4 address", host))
+		return nil, cmp.Or(err, fmt.Errorf("%s has no address", host))
 	}
 	return remotes, nil
+}
+
+// addresses gives none while it is unknown whether the name has IPv4 ones, or a trunk would change its family.
+func (d *DNS) addresses(ctx context.Context, name string) ([]netip.Addr, error) {
+	if d.IPv6 == nil || !d.IPv6() {
+		return d.records.LookupNetIP(ctx, "ip4", name)
+	}
+	aaaa := make(chan []netip.Addr, 1)
+	go func() { // It ends with ctx.
+		ips, _ := d.records.LookupNetIP(ctx, "ip6", name)
+		aaaa <- ips
+	}()
+	var enough <-chan time.Time
+	ips, err := d.records.LookupNetIP(ctx, "ip4", name)
+	if _, otherFamily := errors.AsType[*net.AddrError](err); unknown(err) && !otherFamily { // The latter is from the hosts file.
+		return nil, err
+	}
+	if len(ips) > 0 {
+		enough = time.After(aaaaPatience)
+	}
+	select {
+	case more := <-aaaa:
+		return slices.Concat(ips, more), err
+	case <-enough:
+		return ips, nil
+	}
 }
 
 // unknown reports whether DNS failed to say if a record exists, as by a timeout, SERVFAIL or REFUSED.

@@ -1,6 +1,7 @@
 package trunk
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -52,6 +53,9 @@ func (l *line) findHosts() {
 				return
 			}
 			again := resolveRetry
+			if remotes = l.inOneFamily(remotes); err == nil && len(remotes) == 0 {
+				err = fmt.Errorf("%s has no address in the trunk's family", host)
+			}
 			if err == nil {
 				again = resolveEvery
 				l.setHosts(remotes)

@@ -10,8 +10,10 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
 	"stayline/internal/store"
 )
 
@@ -95,8 +97,10 @@ func (l *line) advance() {
 		l.write(store.Op{Key: l.record.Key(), Value: value})
 		return
 	}
-	l.startProbes()
-	l.registerIfDue()
+	if !lacksFamily(&l.record) {
+		l.startProbes()
+		l.registerIfDue()
+	}
 }
 
 // followDirectory puts the wanted settings in force, but for another account only once the old one is free.
@@ -134,10 +138,12 @@ func (l *line) problem() string {
 	switch {
 	case l.lookup.err != nil:
 		return fmt.Sprintf("cannot resolve %s", l.spec.Host)
+	case lacksFamily(&l.record):
+		return fmt.Sprintf("its host needs an %s service address", inet.FamilyName(l.record.Hosts[0].Remote.Addr()))
 	case len(l.record.Hosts) > 0 && bestFirst(l.record.Hosts)[0].Health == cluster.HostDown:
 		return "no host answers"
 	case l.spec.Register && !l.record.Registered: // With no refusal, its first REGISTER is on its way.
-	case l.pin.String() != l.spec.Address && l.spec.Pinned():
+	case l.pin != sip.AddressOf(l.spec.Address) && l.spec.Pinned():
 		return fmt.Sprintf("%s is not a reachable service address, so %s is used", l.spec.Address, l.pin)
 	}
 	return l.refusal

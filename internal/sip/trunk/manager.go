@@ -14,6 +14,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
@@ -128,7 +129,7 @@ func (m *Manager) reconcile() {
 // A failed refresh alone does not stop calls, since the registration outlasts it.
 func (m *Manager) Flows(name string) []sip.Flow {
 	record := m.view.Trunks[name]
-	if !m.view.Reachable(record.IP) {
+	if !m.view.Reachable(record.IP) || lacksFamily(&record) {
 		return nil
 	}
 	spec, _ := m.dir.Trunk(name)
@@ -159,7 +160,7 @@ func (m *Manager) AllFlows(name string) []sip.Flow {
 func (m *Manager) source(spec *directory.Trunk, pin netip.Addr) netip.Addr {
 	var own netip.Addr
 	for ip := range m.held {
-		if spec.Address == directory.AnyAddress && m.view.Reachable(ip) && !m.view.Leaving(ip) && (!own.IsValid() || ip.Less(own)) {
+		if spec.Address == directory.AnyAddress && inet.SameFamily(ip, pin) && m.view.Reachable(ip) && !m.view.Leaving(ip) && (!own.IsValid() || ip.Less(own)) {
 			own = ip
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 )
@@ -22,13 +23,18 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 		byHolder[view.Addresses[ip].Holder]++
 	}
 	lasts := func(ip netip.Addr) bool { return view.Reachable(ip) && !view.Leaving(ip) }
+	families := map[string]netip.Addr{}
+	suits := func(name string, ip netip.Addr) bool { // A trunk needs an owner even if no address suits.
+		return inet.SameFamily(ip, families[name]) || !view.HasFamily(families[name])
+	}
 	var loose []string
 	for _, trunk := range trunks {
 		chosen, _ := netip.ParseAddr(trunk.Address)
+		families[trunk.Name] = familyOf(view, &trunk)
 		switch present := view.Trunks[trunk.Name].IP; {
-		case lasts(chosen):
+		case lasts(chosen) && suits(trunk.Name, chosen):
 			pin(trunk.Name, chosen)
-		case lasts(present):
+		case lasts(present) && suits(trunk.Name, present):
 			pin(trunk.Name, present)
 		default:
 			loose = append(loose, trunk.Name)
@@ -41,8 +47,8 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 		return !lasts(a.IP) || !view.Live(a.Holder)
 	})
 	for _, name := range loose {
-		if len(usable) > 0 {
-			pin(name, slices.MinFunc(usable, func(a, b cluster.Address) int {
+		if suited := slices.DeleteFunc(slices.Clone(usable), func(a cluster.Address) bool { return !suits(name, a.IP) }); len(suited) > 0 {
+			pin(name, slices.MinFunc(suited, func(a, b cluster.Address) int {
 				return cmp.Or(cmp.Compare(byHolder[a.Holder], byHolder[b.Holder]), cmp.Compare(byAddress[a.IP], byAddress[b.IP]))
 			}).IP)
 		}

@@ -1,0 +1,31 @@
+package leg
+
+import (
+	"net/netip"
+
+	"stayline/internal/base/inet"
+	"stayline/internal/sip"
+	"stayline/internal/sip/sdp"
+)
+
+// audioOverIPv6 says which family the end's anchor needs. An answer has that of its offer (RFC 6157 §4.1), if the
+// cluster has any such address, and otherwise the signalling decides. A browser's description says nothing of what it can reach.
+func (s Side) audioOverIPv6() bool {
+	asked := s.Session.Remote.RTP.Addr()
+	if asked.IsValid() && !s.Audio.Forbidden && s.Path.Flow.Transport != sip.WSS && inet.SameFamily(s.Home.For(asked).Addr(), asked) {
+		return asked.Is6()
+	}
+	return s.Path.Flow.Local.Addr().Is6()
+}
+
+// named returns what must be looked up before audio can be sent. An address that the anchor cannot reach counts as such a name.
+func (l *Leg) named() sdp.Named {
+	asked, anchor := l.Session.Remote.RTP, l.Audio.Anchor
+	if asked.IsValid() && anchor.IsValid() && !inet.SameFamily(asked.Addr(), anchor.Addr()) && l.Path.Flow.Transport != sip.WSS {
+		return sdp.Named{Host: sip.HostOf(asked.Addr()), Port: asked.Port()}
+	}
+	return l.Session.Remote.Named
+}
+
+// home returns this server's address for the end.
+func (s Side) home() netip.AddrPort { return s.Home.For(s.Path.Flow.Remote.Addr()) }

@@ -558,6 +558,16 @@ components:
         - jitter_ms
         - doubt_ms
       type: object
+    Lock:
+      additionalProperties: false
+      properties:
+        locked:
+          type:
+            - boolean
+            - "null"
+      required:
+        - locked
+      type: object
     Mailbox:
       additionalProperties: false
       properties:
@@ -604,6 +614,26 @@ components:
             - "null"
       required:
         - heard
+      type: object
+    Meeting:
+      additionalProperties: false
+      properties:
+        locked:
+          description: Only moderators may join. It ends with the meeting.
+          type: boolean
+        mixer:
+          description: The server that mixes it.
+          type: string
+        parties:
+          description: In the order in which they joined.
+          items:
+            $ref: "#/components/schemas/Party"
+          type:
+            - array
+            - "null"
+      required:
+        - locked
+        - parties
       type: object
     Member:
       additionalProperties: false
@@ -688,6 +718,16 @@ components:
         - local
         - remote
         - text
+      type: object
+    Mute:
+      additionalProperties: false
+      properties:
+        muted:
+          type:
+            - boolean
+            - "null"
+      required:
+        - muted
       type: object
     Node:
       additionalProperties: false
@@ -1339,6 +1379,27 @@ components:
       required:
         - extension
         - slots
+      type: object
+    Party:
+      additionalProperties: false
+      properties:
+        call_id:
+          type: string
+        from:
+          type: string
+        joined_at:
+          format: date-time
+          type: string
+        moderator:
+          type: boolean
+        muted:
+          type: boolean
+      required:
+        - call_id
+        - from
+        - joined_at
+        - muted
+        - moderator
       type: object
     Phone:
       additionalProperties: false
@@ -6436,6 +6497,152 @@ paths:
       security:
         - token: []
       summary: Add or replace one room
+  /v1/tenants/{tenant}/rooms/{name}/meeting:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-rooms-by-name-meeting
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Meeting"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get who is in a conference room
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-rooms-by-name-meeting
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Lock"
+        required: true
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Lock or unlock a conference room
+  /v1/tenants/{tenant}/rooms/{name}/meeting/parties/{id}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-rooms-by-name-meeting-parties-by-id
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - description: Any text of your own. A request that repeats it is not carried out again.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: Any text of your own. A request that repeats it is not carried out again.
+            maxLength: 255
+            type: string
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Remove a party from its room
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-rooms-by-name-meeting-parties-by-id
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - description: Any text of your own. A request that repeats it is not carried out again.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: Any text of your own. A request that repeats it is not carried out again.
+            maxLength: 255
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Mute"
+        required: true
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Mute or unmute a party
   /v1/token:
     get:
       description: A tenant's token sees only that tenant.

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/call/leg"
 	"stayline/internal/call/order"
 	"stayline/internal/call/pairing"
+	"stayline/internal/call/supervisor"
 	"stayline/internal/call/transfer"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
@@ -65,6 +66,9 @@ type call struct {
 	// StandIn is the caller of a call that the cluster has begun, until somebody answers. It is no end, and not among Legs.
 	StandIn *leg.Leg `cbor:"123,keyasint,omitempty" level:"2"`
 
+	// Watch is set while the call is supervised.
+	Watch *supervisor.Watch `cbor:"150,keyasint,omitempty" level:"2"`
+
 	// Offered says that its owner has given it up, so that the next epoch is no takeover.
 	Offered bool `cbor:"70,keyasint,omitempty"`
 
@@ -98,7 +102,7 @@ func (c *call) Offer() { c.Offered = true }
 func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {
-	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline())
+	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Watch.Deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)
@@ -171,6 +175,7 @@ func (c *call) Anchors() []media.Spec {
 			}
 			spare, hasSpare := l.SpareSpec(spec)
 			c.Script.direct(l, &spec)
+			c.seat(l, &spec)
 			if specs = append(specs, spec); hasSpare {
 				specs = append(specs, spare)
 			}
@@ -197,7 +202,7 @@ func (c *call) Summary() cluster.CallSummary {
 	r := &c.Record
 	summary := cluster.CallSummary{
 		Tenant: r.Tenant, From: r.From, To: r.To, SIPCallID: r.SIPCallID, StartedAt: r.StartedAt,
-		Answered: r.AnsweredAt != nil, Ended: c.Recorded, Others: c.othersSummaries(),
+		Answered: r.AnsweredAt != nil, Ended: c.Recorded, Others: c.othersSummaries(), InRoom: c.Script.party().Summary(),
 	}
 	summary.Parties = c.otherParties(summary)
 	// A takeover is planned around the first ends, so those that are talking come first.

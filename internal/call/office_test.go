@@ -36,6 +36,9 @@ func mayPickUp(wanted lamps.Search, d lamps.Dialog) bool {
 // serveOffice plays the lamps' search and the webhook.
 func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
 	for _, request := range effects.Requests {
+		if w.serveSeats(request, later) {
+			continue
+		}
 		switch r := request.(type) {
 		case call.FindRinging:
 			w.findRinging(r.Wanted, later)

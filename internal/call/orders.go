@@ -3,6 +3,7 @@ package call
 import (
 	"stayline/internal/call/leg"
 	"stayline/internal/call/order"
+	"stayline/internal/call/room"
 )
 
 type (
@@ -27,9 +28,12 @@ func (s *step) ordered(o order.Order) {
 }
 
 // obey has a case for each feature that takes orders. One that refuses must have changed nothing.
-func (s *step) obey(_ order.Order) order.Refusal {
+func (s *step) obey(o order.Order) order.Refusal {
 	if s.Ended {
 		return order.Ended
+	}
+	if o.Action == room.Mute || o.Action == room.Unmute || o.Action == room.Remove {
+		return s.obeyInRoom(o)
 	}
 	return order.Unknown
 }

@@ -167,6 +167,11 @@ func (b *books) commit(id ident.CallID, txn *notes.Txn) {
 	if txn != nil && b.last[id].Number != txn.Number {
 		b.last[id] = call.Committed{Number: txn.Number, Result: b.transact(txn)}
 		b.hold(id, txn)
+		for _, name := range txn.Taken() {
+			if b.last[id].Result.Done {
+				b.notes[notes.HoldKey(name)] = []byte(id)
+			}
+		}
 	}
 }
 
@@ -189,6 +194,7 @@ func (b *books) transact(txn *notes.Txn) notes.Result {
 		value := b.notes[c.Key]
 		if !map[notes.Test]bool{
 			notes.Equals: bytes.Equal(value, c.Value), notes.Begins: value != nil && bytes.HasPrefix(value, c.Value), notes.Below: notes.Count(value) < c.N,
+			notes.Fewer: len(b.read(notes.Query{Prefix: c.Key, Limit: int(c.N)}).Notes) < int(c.N), notes.Takes: b.notes[notes.HoldKey(c.Key)] == nil,
 		}[c.Test] {
 			return notes.Result{Failed: c.Key}
 		}

@@ -5,8 +5,10 @@ import (
 	"stayline/internal/call/menu"
 	"stayline/internal/call/parking"
 	"stayline/internal/call/queue"
+	"stayline/internal/call/room"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
+	"stayline/internal/call/supervisor"
 	"stayline/internal/call/voicemail"
 	"stayline/internal/provision/directory"
 )
@@ -23,6 +25,9 @@ type program struct {
 	Caller    *queue.Caller      `cbor:"120,keyasint,omitempty"`
 	Callback  *queue.Callback    `cbor:"121,keyasint,omitempty"`
 	Login     *queue.Login       `cbor:"122,keyasint,omitempty"`
+
+	Party      *room.Party            `cbor:"150,keyasint,omitempty"`
+	Supervisor *supervisor.Supervisor `cbor:"151,keyasint,omitempty"`
 }
 
 func (p *program) running() script.Program {
@@ -43,6 +48,10 @@ func (p *program) running() script.Program {
 		return p.Login
 	case p.Parked != nil:
 		return p.Parked
+	case p.Party != nil:
+		return p.Party
+	case p.Supervisor != nil:
+		return p.Supervisor
 	case p.Retrieval != nil:
 		return p.Retrieval
 	}
@@ -60,6 +69,10 @@ func (s *step) programFor(target routing.Target, caller routing.Party) program {
 		return program{Caller: &queue.Caller{Queue: target.Name, Dialled: target.Number, Label: target.Label}}
 	case routing.Parking:
 		return program{Parked: &parking.Parked{By: s.parker(target)}}
+	case routing.Room:
+		return program{Party: &room.Party{Extension: target.Name}}
+	case routing.Supervised:
+		return program{Supervisor: supervisor.New(target.Name)}
 	case routing.Slot:
 		if s.Transfer == nil {
 			return program{Retrieval: &parking.Retrieval{Slot: target.Name}}
@@ -95,6 +108,6 @@ func (p *scripted) forTransferee() (target routing.Target, allowed bool) {
 	if slot, parked := p.slot(); parked {
 		target.Kind, target.Name = routing.Slot, slot.Extension
 	}
-	return target, p.Program.Choice == nil && p.Program.Retrieval == nil && p.Program.Change == nil &&
+	return target, p.Program.Choice == nil && p.Program.Supervisor == nil && p.Program.Retrieval == nil && p.Program.Change == nil &&
 		p.Program.Login == nil && p.Program.Callback == nil
 }

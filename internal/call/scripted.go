@@ -63,6 +63,7 @@ func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *d
 func (s *step) endScript() {
 	if p := s.Script; p != nil {
 		p.leaveQueue(s)
+		p.stopSupervising(s)
 		s.Record.Answer(p.Target.Tenant, s.Now.Sub(p.Since))
 		s.ScriptSerial, s.Script, s.released = p.Serial, nil, append(s.released, p.Held()...)
 		s.Note(leg.Scripted)
@@ -93,7 +94,7 @@ func (p *scripted) far(l *leg.Leg) leg.Far {
 		return leg.Far{}
 	}
 	far := l.Player()
-	far.Session.Holding, far.Music = p.Doing() == script.Waits || p.Program.Caller.Waits(), &p.Music
+	far.Session.Holding, far.Music = p.Doing() == script.Waits && p.Program.Supervisor == nil || p.Program.Caller.Waits(), &p.Music
 	return far
 }
 
@@ -106,9 +107,10 @@ func (p *scripted) direct(l *leg.Leg, spec *media.Spec) {
 
 func (p *scripted) world(s *step, l *leg.Leg) script.World {
 	return script.World{
-		Now: s.Now, Directory: s.Directory, Call: s.Record.ID, Tenant: p.Target.Tenant, Caller: l.Party,
+		Now: s.Now, Directory: s.Directory, View: s.View, Call: s.Record.ID, Tenant: p.Target.Tenant, Caller: l.Party,
 		Shown: s.shownTo(routing.Party{Tenant: p.Target.Tenant}, s.asCaller(l)),
 		Line: script.Line{
+			Anchor:    l.Audio.Anchor.Addr(),
 			Admitted:  l.Audio.Anchor.IsValid() && !s.awaitsCount(l) && !(transfers{s}).inDoubt(s.Now),
 			Listening: l.State == leg.Up && !l.Unconfirmed() && l.Session.Remote.Known(),
 			Deaf:      l.Deaf(), Holding: l.Session.Holding, Spent: s.legsSoFar() > maxLegs-spareLegs,
@@ -144,7 +146,7 @@ func (s *step) settleScript() {
 		s.Reports = append(s.Reports, l.Audio.Anchor)
 	}
 	if s.out.Txn = cmp.Or(effects.Txn, s.out.Txn); effects.Question != nil {
-		s.out.Requests = append(s.out.Requests, Ask{Serial: p.Serial, Question: *effects.Question})
+		p.put(s, effects.Question)
 	}
 	switch v := effects.Act; {
 	case v == nil:

@@ -100,6 +100,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.end(routing.ByOperator, s.Now)
 	case Ordered:
 		s.ordered(e.Order)
+	case Told:
+		s.told(&e.Message)
 	case JoinFailed:
 		transfers{s}.joinFailed(e)
 	case FoundRinging:
@@ -167,6 +169,7 @@ func (s *step) settle() Effects {
 	for _, l := range s.Legs {
 		s.On(l).SettleRequests(s.findLeg(func(next *leg.Leg) bool { return next.CallsBackFrom(l) }) != nil)
 	}
+	s.settleWatch()
 	s.eachLeg(leg.Side.SettleAudio)
 	s.freeAgents()
 	s.Legs = slices.DeleteFunc(s.Legs, (*leg.Leg).Cleared)

@@ -52,6 +52,8 @@ type CallSummary struct {
 	SavedAt time.Time `cbor:"10,keyasint,omitzero"`
 	// Parties are the tenant's other parties in the call, such as the phone that has answered for a number.
 	Parties []string `cbor:"220,keyasint,omitempty" level:"1"`
+	// InRoom is set while it is in a conference room.
+	InRoom *InRoom `cbor:"150,keyasint,omitempty" level:"2"`
 	// SavedUnder is the epoch of the last owner that ran the call and saved it. Trials counts the heirs since then that noted that they would run it.
 	SavedUnder ident.Epoch `cbor:"230,keyasint,omitempty" level:"1"`
 	Trials     uint8       `cbor:"231,keyasint,omitempty" level:"1"`

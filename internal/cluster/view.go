@@ -56,6 +56,8 @@ type Server struct {
 	Place      Place `cbor:"180,keyasint,omitzero" level:"1"`
 	// Segments are the subnets in which it can announce an address by ARP. Without any it is taken to draw from anywhere.
 	Segments []netip.Prefix `cbor:"181,keyasint,omitempty" level:"1"`
+	// MixersFull says that its rooms take no more parties.
+	MixersFull bool `cbor:"150,keyasint,omitzero" level:"2"`
 	// Tries, while its ends are silent, counts the holders in a row that have found them so.
 	Tries uint8          `cbor:"183,keyasint,omitzero" level:"2"`
 	Rev   store.Revision `cbor:"-"`

@@ -200,7 +200,7 @@ func (s *Server) wire(cfg Config) {
 		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
 		Routes: s.routes, Router: s.router, Takeover: s.takeover, Copies: s.copies, AskReplacement: cfg.AskReplacement,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
-		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{cfg.Office, calls, cfg.Seal, s.dispatch}.serve,
+		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{s.routeSoon, cfg.Office, calls, cfg.Seal, s.dispatch}.serve,
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
@@ -238,6 +238,8 @@ func (s *Server) tell(to ident.Incarnation, message peer.Message) {
 		s.env.SendPeer(to, message)
 	}
 }
+
+func (s *Server) routeSoon(message peer.ToOwner) { s.env.Loop.Post(func() { s.router.Route(message) }) }
 
 // fenced follows another server's fence. What it could not pass on to this one is lost with it.
 func (s *Server) fenced(inc ident.Incarnation) {

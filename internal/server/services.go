@@ -6,6 +6,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/call/script"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/callstore"
@@ -25,6 +26,8 @@ type Office interface {
 
 // services answers calls' requests. A new kind needs a case here, and nothing of the owner.
 type services struct {
+	// route brings a message to its call, after the present step.
+	route    func(peer.ToOwner)
 	office   Office
 	store    *callstore.Store
 	seal     sounds.Sealer
@@ -39,6 +42,8 @@ func (s services) serve(request call.Request, answer func(call.Event)) {
 		s.office.Alert(r, func() { answer(call.Alerted{}) })
 	case call.Dispatch:
 		s.dispatch(r)
+	case call.Tell:
+		s.route(peer.ToOwner{Call: r.To, Told: &r.Message})
 	case call.Ask:
 		s.ask(r.Question, func(reply script.Reply, err error) { answer(call.Replied{Serial: r.Serial, Reply: reply, Err: err}) })
 	}
@@ -58,6 +63,8 @@ func (s services) ask(q script.Question, done func(script.Reply, error)) {
 			}
 			done(script.Reply{}, err)
 		})
+	case q.Find != nil:
+		s.office.FindRinging(*q.Find, func(id ident.CallID) { done(script.Reply{Found: id}, nil) })
 	case q.Seal != nil:
 		s.seal(*q.Seal, func(file sounds.File, err error) {
 			if errors.Is(err, sounds.ErrEmpty) {

@@ -37,6 +37,7 @@ var officeProvisioned = sync.OnceValue(func() directory.Directory {
 	}
 	file.Emergency = []directory.Emergency{{Number: emergency, Trunks: []string{"t0"}}}
 	provisionAnswered(&file)
+	provisionRooms(&file)
 	return build(file)
 })
 

@@ -24,11 +24,13 @@ const (
 	AgentIn
 	AgentOut
 	AgentPause
+	Supervise
 )
 
 var codes = map[string]CodeKind{
 	"*72": ForwardOn, "*73": ForwardOff, "*78": DoNotDisturbOn, "*79": DoNotDisturbOff, "*28": NightSwitch, "*80": Intercom,
 	"*22": AgentIn, "*23": AgentOut, "*24": AgentPause,
+	"*33": Supervise,
 }
 
 // Code is a feature code, with the number that follows it. It counts only in a phone's own INVITE, so that nobody can
@@ -49,6 +51,10 @@ func (r router) codeIn(tenant, dialled string, emergency bool) Code {
 	_, exists := r.extension(tenant, code.Number)
 	_, picksUp := r.extension(tenant, strings.TrimPrefix(dialled, PickupCode))
 	switch {
+	case code.Kind == Supervise:
+		if exists {
+			return code
+		}
 	case code.Kind == Intercom && exists && !picksUp, code.Kind == ForwardOn && (exists || !emergency), code.Kind != Intercom && code.Number == "":
 		return code
 	}
@@ -57,6 +63,9 @@ func (r router) codeIn(tenant, dialled string, emergency bool) Code {
 
 // Target returns where a phone's code leads.
 func (c Code) Target(dir directory.Directory, tenant string) Target {
+	if c.Kind == Supervise {
+		return Target{Kind: Supervised, Tenant: tenant, Name: c.Number, Ring: scriptRing}
+	}
 	if c.Kind != Intercom {
 		return Target{Kind: Setting, Tenant: tenant}
 	}

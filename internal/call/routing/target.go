@@ -37,13 +37,15 @@ const (
 	Trunks              // The number Name, on the first of Trunks that takes it.
 	URI                 // The SIP URI Name.
 	// The cluster itself answers the rest.
-	Menu    // The menu Name.
-	Mailbox // It takes a message for the extension Name.
-	Login   // It lets an owner into a mailbox. Name is the code that was dialled.
-	Parking // It parks the caller in a free slot.
-	Slot    // It parks a transferee in the slot Name, and gives any other caller the call that is there.
-	Setting // It carries out a Code.
-	Queue   // It keeps the caller until an agent of the queue Name is free.
+	Menu       // The menu Name.
+	Mailbox    // It takes a message for the extension Name.
+	Login      // It lets an owner into a mailbox. Name is the code that was dialled.
+	Parking    // It parks the caller in a free slot.
+	Slot       // It parks a transferee in the slot Name, and gives any other caller the call that is there.
+	Setting    // It carries out a Code.
+	Queue      // It keeps the caller until an agent of the queue Name is free.
+	Room       // The conference room Name.
+	Supervised // It lets the caller listen to the call of the extension Name.
 )
 
 // Target is one step of a call's way.
@@ -99,7 +101,7 @@ func TakesOffers(dir directory.Directory, tenant string, agent directory.Destina
 }
 
 // NeedsPrompts reports whether a scripted target is of no use to a caller who cannot hear them.
-func (t Target) NeedsPrompts() bool { return t.Kind < Parking }
+func (t Target) NeedsPrompts() bool { return t.Kind < Parking || t.Kind == Room }
 
 // Refuse returns a target that fails at once.
 func Refuse(failure Failure) Target { return Target{Failure: failure} }
@@ -224,6 +226,10 @@ func (r router) scripted(tenant, name string) (Target, bool) {
 	}
 	if queue, ok := r.dir.Queue(tenant, name); ok {
 		target.Kind, target.groupHours, target.night = Queue, queue.Hours, r.isNight(tenant, queue.Hours)
+		return target, true
+	}
+	if _, ok := r.dir.Room(tenant, name); ok {
+		target.Kind = Room
 		return target, true
 	}
 	lot, ok := r.dir.Parking(tenant)

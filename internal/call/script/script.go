@@ -6,12 +6,14 @@
 package script
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call/routing"
+	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -41,6 +43,7 @@ type Program interface {
 type World struct {
 	Now       time.Time
 	Directory directory.Directory
+	View      *cluster.View
 	Call      ident.CallID
 	// Tenant is the script's, which need not be the caller's.
 	Tenant string
@@ -62,6 +65,7 @@ func (w World) NewFile() sounds.ID {
 
 // Line is the state of the caller's leg.
 type Line struct {
+	Anchor netip.Addr
 	// Admitted says that it has passed the limits, and Listening that it has acknowledged its 200.
 	Admitted, Listening bool
 	// Deaf says that it has none of the codecs in which prompts are played.

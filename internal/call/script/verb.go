@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/order"
 	"stayline/internal/call/routing"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sounds"
 )
 
@@ -124,6 +126,9 @@ type Question struct {
 	Count *notes.Span `cbor:"120,keyasint,omitempty"`
 	// Set changes the provisioning.
 	Set *directory.Setting `cbor:"3,keyasint,omitempty"`
+	// Find asks for a call, and Tell gives others an order.
+	Find *lamps.Search   `cbor:"150,keyasint,omitempty"`
+	Tell *order.ForCalls `cbor:"151,keyasint,omitempty"`
 }
 
 // Reply answers a Question.
@@ -134,6 +139,9 @@ type Reply struct {
 	File sounds.File
 	// Refused says that the provisioning does not allow a Set.
 	Refused bool
+	// Found is empty if there is no such call.
+	Found ident.CallID
+	Told  *order.Answer
 }
 
 // Outcome is how a verb ended.

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/call/order"
 	"stayline/internal/call/queue"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
@@ -99,6 +100,8 @@ type ToOwner struct {
 	FlowFailed *sip.Flow     `cbor:"6,keyasint,omitempty"`
 	// Untaken, with FlowFailed, is the message, if it is an INFO that no connection took.
 	Untaken []byte `cbor:"30,keyasint,omitempty"`
+	// Told is from another call.
+	Told *order.Message `cbor:"150,keyasint,omitempty" level:"2"`
 	// YieldTo asks that the call be handed to that server, for an attended transfer.
 	YieldTo ident.Incarnation `cbor:"7,keyasint,omitempty"`
 	HangUp  bool              `cbor:"8,keyasint,omitempty"`

@@ -64,6 +64,7 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	provisioningRoutes(r, s.provisioning)
 	queueRoutes(r, s.queues)
 	voicemailRoutes(r, s.voicemail)
+	roomRoutes(r, roomsAPI{s.calls})
 	recordingRoutes(r, s)
 
 	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: tenants}, func(ctx context.Context, _ *none) (api.Grant, error) {

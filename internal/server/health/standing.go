@@ -36,6 +36,8 @@ type Findings struct {
 	Rest                 time.Duration
 	// Stored says that the store has taken a heartbeat of this incarnation.
 	Stored bool
+	// MixersFull is the relay's.
+	MixersFull bool
 }
 
 // Entry publishes the findings in the server's entry, with the standing that follows from them.
@@ -61,6 +63,7 @@ func (e *Entry) Publish() {
 	was := e.View.Servers[e.Self]
 	self := e.View.Locate(was, e.Located)
 	self.Ends, self.ProbesWork = e.Ends, e.ProbesWork
+	self.MixersFull = e.MixersFull && e.View.Level >= level.Two
 	if self.Tries = 0; e.Ends.Silent() && e.View.Level >= level.Two {
 		self.Tries = e.Tries + 1
 	}

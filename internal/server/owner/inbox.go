@@ -38,6 +38,8 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 		o.feed(c, call.Hinted{Hint: *message.Hint})
 	case message.HangUp:
 		o.feed(c, call.HangUp{})
+	case message.Told != nil:
+		o.feed(c, call.Told{Message: *message.Told})
 	case message.Refused:
 		o.feed(c, call.Refused{})
 	case message.YieldTo != 0:

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/call/order"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
@@ -244,6 +245,8 @@ func (r *Router) ownerless(message peer.ToOwner) {
 		r.RemoveAnchor(message.Call, ident.MaxEpoch, message.Report.Anchor)
 	case message.YieldTo != 0:
 		r.FailJoin(message.Call)
+	case message.Told != nil && message.Told.Order != nil:
+		r.Route(peer.ToOwner{Call: message.Told.From, Told: new(message.Told.Reply(message.Call, order.Answer{Refusal: order.Ended}))})
 	case message.SIP != nil && message.SIP.Challenge != nil:
 		r.undelivered(message)
 	case message.SIP != nil && !message.SIP.Rerouted:

@@ -74,6 +74,9 @@ type news struct {
 type Search struct {
 	Phone  Phone  `cbor:"2,keyasint"`
 	Picker string `cbor:"3,keyasint,omitempty"`
+	// Talking asks instead for a call in which the phone is connected: the first whose id comes after After.
+	Talking bool         `cbor:"150,keyasint,omitempty" level:"2"`
+	After   ident.CallID `cbor:"151,keyasint,omitempty" level:"2"`
 }
 
 type question struct {

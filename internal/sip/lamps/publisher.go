@@ -168,7 +168,7 @@ func (p *publisher) setView(view *cluster.View) {
 func (p *publisher) answer(q question) answer {
 	best := answer{Ticket: q.Ticket}
 	consider := func(call Call, left bool) {
-		if i := slices.IndexFunc(call.Dialogs, q.Matches); i >= 0 {
+		if i := slices.IndexFunc(call.Dialogs, q.Matches); i >= 0 && call.ID > q.After {
 			best = best.or(answer{q.Ticket, call.ID, call.Dialogs[i].Since, left})
 		}
 	}
@@ -183,6 +183,9 @@ func (p *publisher) answer(q question) answer {
 
 // Matches reports whether the dialog is of a call that the search is for.
 func (s Search) Matches(d Dialog) bool {
+	if s.Talking {
+		return !d.Early && d.Phone == s.Phone
+	}
 	return d.rings() && d.Phone.Tenant == s.Phone.Tenant && (d.For == "" || d.For != s.Picker) &&
 		(s.Phone.Extension == "" || d.Phone == s.Phone || slices.Contains(strings.Fields(d.Groups), s.Phone.Extension))
 }

@@ -1,0 +1,68 @@
+package room
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/media"
+	"stayline/internal/provision/directory"
+)
+
+// Room names a room in the ledger. It has a note with its Meeting, and a hold for each party, in the order of their joining.
+type Room string
+
+// Of returns a room of the present tenant of that name.
+func Of(dir notes.Directory, tenant, extension string) Room {
+	return Room(notes.TenantOf(dir, tenant).Key("room/" + extension + "/"))
+}
+
+// Meeting lasts for as long as a room has a party. Its note stays until the next one replaces it.
+type Meeting struct {
+	Mix    media.MixID `cbor:"1,keyasint"`
+	At     netip.Addr  `cbor:"2,keyasint"`
+	Locked bool        `cbor:"3,keyasint,omitempty"`
+}
+
+const moderatorMark = "/moderator"
+
+func (r Room) meetingKey() string { return string(r) + "meeting" }
+func (r Room) seats() string      { return string(r) + "seat/" }
+
+func (r Room) seat(call ident.CallID, at time.Time, moderator bool) string {
+	name := fmt.Sprintf("%s%013d/%s", r.seats(), at.UnixMilli(), call)
+	if moderator {
+		name += moderatorMark
+	}
+	return name
+}
+
+func isModerators(seat string) bool { return strings.HasSuffix(seat, moderatorMark) }
+
+func (r Room) fewerThan(parties int) notes.Condition {
+	return notes.Condition{Key: notes.HoldKey(r.seats()), Test: notes.Fewer, N: int64(parties)}
+}
+
+// Parties asks for the holds of the room's parties.
+func (r Room) Parties() notes.Query {
+	return notes.Query{Prefix: notes.HoldKey(r.seats()), Limit: directory.MaxParties}
+}
+
+// Query asks for what Read takes.
+func (r Room) Query() notes.Query { return notes.Named(r.meetingKey()) }
+
+// Read returns the room's last meeting, and the condition that this has not changed.
+func (r Room) Read(page notes.Page) (Meeting, notes.Condition) {
+	value := page.Value(r.meetingKey())
+	meeting, _ := codec.Decode[Meeting](value) // A room that was never used has the zero Meeting.
+	return meeting, notes.Condition{Key: r.meetingKey(), Value: value}
+}
+
+// Put returns the transaction that stores a meeting.
+func (r Room) Put(meeting Meeting, conditions ...notes.Condition) notes.Txn {
+	return notes.Txn{If: conditions, Put: []notes.Note{{Key: r.meetingKey(), Value: codec.Encode(meeting)}}}
+}

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,6 +29,7 @@ type segment struct {
 	port    uint16
 	toPhone bool
 	syn     bool
+	header  []byte
 	offset  uint32
 	data    []byte
 }
@@ -42,6 +45,8 @@ type path struct {
 	loses    map[uint16]func(segment) bool
 	down     bool
 	captured map[uint16]map[uint32]byte
+	// trace has a line for each segment, for a test that fails.
+	trace []string
 }
 
 func newPath(t *testing.T) *path {
@@ -59,7 +64,14 @@ func newPath(t *testing.T) *path {
 	})
 	p := &path{t: t, device: tun.Fds[0], loses: map[uint16]func(segment) bool{}, captured: map[uint16]map[uint32]byte{}}
 	go p.forward()
-	t.Cleanup(func() { p.setDown(true) })
+	t.Cleanup(func() {
+		p.setDown(true)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if t.Failed() {
+			t.Logf("the last segments:\n%s", strings.Join(p.trace[max(0, len(p.trace)-100):], "\n"))
+		}
+	})
 	return p
 }
 
@@ -83,7 +95,7 @@ func (p *path) forward() {
 			continue
 		}
 		tcp := packet[size:]
-		s := segment{port: be.Uint16(tcp), syn: tcp[13]&2 != 0, offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
+		s := segment{port: be.Uint16(tcp), header: tcp[:tcp[12]>>4*4], syn: tcp[13]&2 != 0, offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
 		if to := be.Uint16(tcp[2:]); s.port == sipPort || s.port == tlsPort || s.port == wssPort || to == carrierPort {
 			s.port, s.toPhone = to, true
 		}
@@ -122,7 +134,9 @@ func (p *path) passes(s segment) bool {
 		}
 		p.captured[s.port][offset] = s.data[i]
 	}
-	return !p.down && (p.loses[s.port] == nil || !p.loses[s.port](s))
+	passes := !p.down && (p.loses[s.port] == nil || !p.loses[s.port](s))
+	p.trace = append(p.trace, fmt.Sprintf("%v: %x and %d bytes, passed: %v", time.Since(testsBegan), s.header, len(s.data), passes))
+	return passes
 }
 
 func (p *path) setDown(down bool) {

@@ -21,4 +21,7 @@ It is submitted only once. A further try is an ordinary save, so no record can b
 **Wrong guesses.** It seemed that no re-INVITE was due to a callee that an heir takes over while it rings. It is, and the simulation shows it on the old code too. It follows the ACK, and so the save of the answer.
 It also seemed that each re-INVITE waits for a save of its own. An heir's first request never does. A later re-INVITE does only on a connection or a fixed address, where the next heir must know its CSeq.
 
+**The opposite fault** showed in two of the first five lab runs with the fix: a phone that was local to the heir got a re-INVITE. Its probe had waited 4.3 s for a save, and so seemed unanswered as it left.
+Such a probe now has its time from when it leaves (`TestLocalPhoneHasItsTimeToAnswerAProbeThatWaitedForASave`).
+
 **Tests.** `TestAReinviteThatMissesTheHeirsFirstStepWaitsForNoSave` and `TestAStepWaitsForItsOwnSaveAlone`, and `stayline lab run scenarios/slow-disks.yaml`, by `missing_reinvites`.

@@ -292,6 +292,9 @@ func (s faults) withheld(e Withheld) {
 // went out in that time, so its running out says nothing about the end.
 func (s faults) allowForStall(event Event) {
 	const stall = 2 * time.Second
+	for _, l := range s.Legs {
+		s.On(l).Recovery().Sent(s.env.SentAt)
+	}
 	switch event.(type) {
 	case Adopted, Resumed: // They say more exactly what was missed.
 		return

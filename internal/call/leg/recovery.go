@@ -219,6 +219,13 @@ func (s Recovery) Resume(forgotten bool) {
 	s.Route().resend()
 }
 
+// Sent takes the time at which the last step's messages left. A probe that spent all its time waiting for the save has it again.
+func (s Recovery) Sent(at time.Time) {
+	if r := s.Queue.head(); s.Queue.inFlight() && r.probes(s.Leg) && txn.Due(r.Next, at) {
+		r.Next = at.Add(txn.T1)
+	}
+}
+
 // RestartTimers gives what is in flight its full time again, since the wait so far was no fault of the end's.
 func (s Recovery) RestartTimers() {
 	restart := func(t *txn.Timer) {

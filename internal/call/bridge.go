@@ -38,8 +38,13 @@ func (b bridge) Keyed(l *leg.Leg, k leg.Keypress) leg.Reply {
 	if peer == nil && b.s.Script.has(l) {
 		return b.s.Script.keyed(b.s, k)
 	}
+	if b.s.Recorders.paused() {
+		k.KeepSecret()
+	}
 	return b.s.On(l).PassOn(k, peer)
 }
+
+func (b bridge) RecordKey(l *leg.Leg, on bool) bool { return b.s.Recorders.pressed(b.s, l, on) }
 
 func (b bridge) Legs() []*leg.Leg { return b.s.Legs }
 

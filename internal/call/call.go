@@ -56,7 +56,8 @@ type call struct {
 	Script       *scripted `cbor:"36,keyasint,omitempty" level:"2"`
 	ScriptSerial uint32    `cbor:"37,keyasint,omitempty" level:"2"`
 
-	Orders order.Log `cbor:"81,keyasint,omitempty" level:"2"`
+	Orders    order.Log `cbor:"81,keyasint,omitempty" level:"2"`
+	Recorders recorders `cbor:"82,keyasint,omitempty" level:"2"`
 
 	// Owed is what the next save is to write to the notes, and Paid counts such writes.
 	Owed *notes.Txn `cbor:"120,keyasint,omitempty" level:"2"`
@@ -73,6 +74,8 @@ type call struct {
 	Offered bool `cbor:"70,keyasint,omitempty"`
 
 	limits limits
+	// judged are the talkers for whom the settings of recording were last read.
+	judged talkers
 	// referredAt is the arrival of a REFER that the last step accepted.
 	referredAt time.Time
 	unmade     *unmade
@@ -102,7 +105,7 @@ func (c *call) Offer() { c.Offered = true }
 func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {
-	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Watch.Deadline())
+	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)
@@ -173,8 +176,10 @@ func (c *call) Anchors() []media.Spec {
 			if c.Transfer != nil && c.Transfer.Target == l.ID { // baresip drops a stream that follows only a few packets of another.
 				spec.Music = media.Music{}
 			}
+			c.Recorders.track(l, &spec)
 			spare, hasSpare := l.SpareSpec(spec)
 			c.Script.direct(l, &spec)
+			c.Recorders.announce(l, &spec)
 			c.seat(l, &spec)
 			if specs = append(specs, spec); hasSpare {
 				specs = append(specs, spare)

@@ -187,6 +187,8 @@ type (
 		Number uint32
 		Result notes.Result
 	}
+	// NoteRefused has the key of the condition that one of Effects.Notes did not meet. An heir is not told.
+	NoteRefused struct{ Key string }
 	// JoinFailed answers an Effects.Join whose other call could not be had.
 	JoinFailed struct {
 		// NoDialog says that the call exists, but that neither it nor any that took a leg from it has the dialog.
@@ -217,6 +219,7 @@ func (Replied) isEvent()    {}
 func (Committed) isEvent()  {}
 
 func (FoundRinging) isEvent() {}
+func (NoteRefused) isEvent()  {}
 
 // Scope is something whose concurrent calls are limited, such as "tenant/acme". It ends without a slash.
 type Scope string
@@ -246,7 +249,9 @@ type Effects struct {
 	// Yields says that in this Join the call that asked gave its leg to the other.
 	Yields bool
 	// Txn is committed in the same write as the save, and implies Save. Committed follows.
-	Txn      *notes.Txn
+	Txn *notes.Txn
+	// Notes are committed in the same write too, once, and imply Save. They can hold nothing. NoteRefused follows each that fails.
+	Notes    []notes.Txn
 	Requests []Request
 }
 

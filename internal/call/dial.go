@@ -195,6 +195,7 @@ func (d *dialler) prepareInvites(s *step) {
 		if d.branchOf(l).Target.Emergency {
 			out.Location = d.Location.at(l, "").Document
 		}
+		out.Recordable = !d.branchOf(l).Target.Emergency && s.Recorders.mayRecord(s.Directory, waiting, l)
 		out.Prepare(s.On(l), waiting)
 		d.Gathered()
 	}
@@ -471,6 +472,7 @@ func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
 }
 
 func (s huntLegs) Reached(target *routing.Target) {
+	s.Recorders.reached(s.Directory, target)
 	caller := s.Hunt.caller(s.step)
 	if target.Number != "" && target.Tenant != "" && target.Tenant != s.Record.Tenant {
 		s.Record.Reach(reached(s.Directory, caller, *target, s.Now))

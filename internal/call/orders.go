@@ -35,5 +35,9 @@ func (s *step) obey(o order.Order) order.Refusal {
 	if o.Action == room.Mute || o.Action == room.Unmute || o.Action == room.Remove {
 		return s.obeyInRoom(o)
 	}
+	switch o.Action {
+	case order.StartRecording, order.StopRecording, order.PauseRecording, order.ResumeRecording:
+		return s.Recorders.obey(s, o.Tenant, o.Action)
+	}
 	return order.Unknown
 }

@@ -44,7 +44,7 @@ func (c *call) Revoke(e Received) bool {
 	if err != nil || !before.resumedBy(e) {
 		return false
 	}
-	before.unsent = c.unmade.messages
+	before.unsent, before.Recorders, before.Orders = c.unmade.messages, c.Recorders, c.Orders // The drafts are stored.
 	*c = before
 	return true
 }

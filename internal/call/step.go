@@ -110,6 +110,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.Alarm.alerted()
 	}
 	s.Script.take(s, event)
+	s.Recorders.take(s, event)
 	return s.settle()
 }
 
@@ -158,6 +159,7 @@ func (s *step) settle() Effects {
 	s.eachLeg(leg.Side.SettleAnchor)
 	s.Hunt.prepareInvites(s)
 	s.eachLeg(leg.Side.SettleAnswer)
+	s.Recorders.settle(s) // It may want other codecs.
 	s.eachLeg(leg.Side.SettleSession)
 	s.out.Count = s.Saving() == leg.SaveFirst && s.needsCount()
 	s.limits.counting = s.limits.counting || s.out.Count
@@ -172,6 +174,7 @@ func (s *step) settle() Effects {
 	s.settleWatch()
 	s.eachLeg(leg.Side.SettleAudio)
 	s.freeAgents()
+	s.Recorders.settle(s)
 	s.Legs = slices.DeleteFunc(s.Legs, (*leg.Leg).Cleared)
 	return s.effects()
 }

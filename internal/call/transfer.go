@@ -284,6 +284,7 @@ func (s transfers) join(o transfers) {
 	}
 	o.withdrawOffer()
 	s.Record.Absorb(&o.Record)
+	s.Recorders.absorb(o.Recorders)
 	known := o.Record.For(t.Party.Tenant)
 	if replaced.ID != callerLeg {
 		known.To = known.From

@@ -383,6 +383,11 @@ func (w *world) save(h *hosted, effects call.Effects) (counted map[call.Scope]in
 	}
 	before := w.stored[h.id]
 	w.books.commit(h.id, effects.Txn)
+	for _, txn := range effects.Notes {
+		if result := w.books.transact(&txn); !result.Done {
+			w.after(0, func() { w.feed(h, call.NoteRefused{Key: result.Failed}) })
+		}
+	}
 	if effects.Done {
 		delete(w.stored, h.id)
 		w.gone[h.id] = true

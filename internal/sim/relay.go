@@ -141,6 +141,7 @@ func (r *relay) listen() {
 	for _, at := range slices.SortedFunc(maps.Keys(r.anchors), netip.AddrPort.Compare) {
 		a := r.anchors[at]
 		sending := r.hear(a)
+		r.tape(a)
 		if !r.in.held[at.Addr()] { // A standby reports nothing.
 			continue
 		}

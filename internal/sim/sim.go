@@ -54,6 +54,8 @@ type Plan struct {
 	Office bool
 	// Queues gives the tenants queues, for QueueStories.
 	Queues bool
+	// Recorded has every call recorded, and paused for a while. It does not go with Office.
+	Recorded bool
 	// Unfinished keeps the cluster at the lowest level, as in an upgrade that has not been finished.
 	Unfinished bool
 	// MaxCalls is each server's limit, if it is to be met.
@@ -131,11 +133,13 @@ func Run(plan Plan, trace io.Writer) (outcome Outcome) {
 		outcome.Digest = w.digest.Sum64()
 	}()
 	w.judge.open(w)
+	w.openRecordings()
 	w.found()
 	w.street.open(w)
 	for w.outcome.Broken == nil && !w.judge.finished {
 		w.step()
 	}
+	w.judgeRecordings()
 	return w.outcome
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/keypad"
 	"stayline/internal/media/packet"
@@ -32,6 +33,7 @@ type sounds struct {
 	// By an end's port: the prompts that it has heard any of, and its last sequence number.
 	prompts   map[netip.AddrPort][]media.Prompt
 	sequences map[netip.AddrPort]uint16
+	talks     map[ident.CallID]*talk
 }
 
 type answering struct {
@@ -39,6 +41,8 @@ type answering struct {
 	played     bool
 	listener   *keypad.Listener
 	take       *take
+	track      media.Chunk // What it has of its Track, and has not sent.
+	tapedUntil time.Duration
 	news       bool
 	repeatAt   time.Duration // When to report again what the call has not acted on; 0 if there is nothing.
 }
@@ -69,6 +73,10 @@ func (r *relay) follow(a *anchor, spec *media.Spec) {
 		a.listener.Follow(spec.Keys)
 	}
 	delete(r.allocated, spec.Anchor)
+	if spec.Track != a.Track {
+		r.tape(a)
+		r.cutTrack(a)
+	}
 	if spec.Tap.File != a.Tap.File {
 		r.cutChunk(a)
 		if a.take = nil; spec.Tap.File != "" {
@@ -164,24 +172,37 @@ func (r *relay) record(a *anchor, sending bool) {
 
 // cutChunk sends an anchor's audio to the store.
 func (r *relay) cutChunk(a *anchor) {
-	w, t := r.in.world, a.take
+	r.cutTrack(a)
+	t := a.take
 	if t == nil || t.from == t.until {
 		return
 	}
-	length, giveUp := t.until-t.from, w.now+media.StoreTime
+	length := t.until - t.from
 	chunk := media.Chunk{
 		Tenant: a.Tap.Tenant, File: a.Tap.File, Call: a.Call, Epoch: a.Epoch, Holder: r.in.self.Incarnation,
 		Offset: int64(t.from / sampleTime), Audio: bytes.Repeat([]byte{0x20}, int(length/sampleTime)),
 	}
 	t.from, t.pending = t.until, t.pending+1
+	r.store(chunk, func(stored bool) {
+		if t.pending--; stored {
+			t.Stored += length
+		} else {
+			t.Lost, a.news = t.Lost+length, true
+		}
+	})
+}
+
+func (r *relay) store(chunk media.Chunk, done func(stored bool)) {
+	w := r.in.world
+	giveUp := w.now + media.StoreTime
 	var offer func()
 	offer = func() {
 		switch {
 		case w.now >= w.sounds.hungUntil && !r.in.node.cut() && w.store.hasMajority():
 			w.sounds.chunks = append(w.sounds.chunks, chunk)
-			t.Stored, t.pending = t.Stored+length, t.pending-1
+			done(true)
 		case w.now >= giveUp:
-			t.Lost, t.pending, a.news = t.Lost+length, t.pending-1, true
+			done(false)
 		default:
 			r.in.renewer.later(listenEvery, offer)
 		}

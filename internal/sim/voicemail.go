@@ -5,11 +5,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
+	"stayline/internal/recording"
 	files "stayline/internal/sounds"
 	"stayline/internal/voicemail/mailbox"
 )
@@ -31,14 +33,17 @@ func (in *incarnation) seal(id files.ID, done func(files.File, error)) {
 	in.loop.later(w.delay(lateCommit), func() { done(w.sealed(id)) })
 }
 
-func (w *world) sealed(id files.ID) (files.File, error) {
-	var chunks []files.Chunk
+func (w *world) chunksOf(id files.ID) (chunks []files.Chunk) {
 	for _, chunk := range w.sounds.chunks {
 		if chunk.File == id.String() {
 			chunks = append(chunks, files.ChunkOf(chunk))
 		}
 	}
-	audio := files.Join(chunks)
+	return chunks
+}
+
+func (w *world) sealed(id files.ID) (files.File, error) {
+	audio := files.Join(w.chunksOf(id))
 	if len(audio) == 0 {
 		return files.File{}, files.ErrEmpty
 	}
@@ -63,7 +68,7 @@ func (r *replicas) tendMailboxes() {
 			return
 		}
 		for _, note := range drafts.Notes {
-			r.deliver(mailbox.ReadDraft(note))
+			r.deliver(note)
 		}
 		if live := slices.Sorted(maps.Keys(r.view.Servers)); len(live) > 0 && r.world.plan.Office {
 			if in := r.world.incarnations[live[0]]; in != nil && in.loop.running() {
@@ -75,15 +80,19 @@ func (r *replicas) tendMailboxes() {
 	r.world.after(tendEvery, tend)
 }
 
-func (r *replicas) deliver(draft *mailbox.Draft) {
+func (r *replicas) deliver(note notes.Note) {
 	w := r.world
-	_, known := r.drafts[draft.ID]
-	if !known || !r.ledger.CallIsOver(draft.ID.Call) || w.now < w.sounds.hungUntil || !r.hasMajority() {
-		r.drafts[draft.ID] = w.now + settleTime
+	id, _ := files.ParseID(strings.TrimPrefix(note.Key, files.DraftPrefix))
+	if _, known := r.drafts[id]; !known || !r.ledger.CallIsOver(id.Call) || w.now < w.sounds.hungUntil || !r.hasMajority() {
+		r.drafts[id] = w.now + settleTime
 	}
-	if w.now >= r.drafts[draft.ID] {
-		file, _ := w.sealed(draft.ID) // One that is empty is too short.
-		w.note("the members close draft %v of %v", draft.ID, file.Length())
-		r.ledger.Apply(0, ledger.Lone(&ledger.Commit{Txns: []notes.Txn{draft.Close(file)}}))
+	switch call, isCall := recording.ReadDraft(note); {
+	case w.now < r.drafts[id]:
+	case isCall:
+		w.finishRecording(call)
+	default:
+		file, _ := w.sealed(id) // One that is empty is too short.
+		w.note("the members close draft %v of %v", id, file.Length())
+		r.ledger.Apply(0, ledger.Lone(&ledger.Commit{Txns: []notes.Txn{mailbox.ReadDraft(note).Close(file)}}))
 	}
 }

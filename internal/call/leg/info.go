@@ -26,9 +26,10 @@ const (
 func (s Inbox) informed(req *sipgo.Request, server txn.Server, at time.Time) Reply {
 	kind, _ := ContentType(&req.MessageData)
 	digits := (kind == "application/dtmf-relay" || kind == "application/dtmf") && len(req.Body()) <= maxInfo
-	switch {
+	switch on, isRecordKey := recordKey(req); {
 	case sip.Value(req, "Require") != "":
 		return Reply{Status: sipgo.StatusBadExtension, Fields: txn.Fields("").With("Unsupported", sip.Value(req, "Require"))}
+	case isRecordKey && s.Call.RecordKey(s.Leg, on):
 	case slices.ContainsFunc(req.Headers(), isOrder):
 		return Reply{Status: sipgo.StatusNotImplemented}
 	case !digits && sip.Value(req, "Info-Package") != "":
@@ -37,7 +38,7 @@ func (s Inbox) informed(req *sipgo.Request, server txn.Server, at time.Time) Rep
 	case !digits:
 		return Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", "application/dtmf-relay, application/dtmf")}
 	default:
-		return s.Call.Keyed(s.Leg, Keypress{txn.Content{Type: kind, Body: req.Body()}, server, at, s.skipped})
+		return s.Call.Keyed(s.Leg, Keypress{txn.Content{Type: kind, Body: req.Body()}, server, at, s.skipped, false})
 	}
 	return Reply{Status: sipgo.StatusOK}
 }
@@ -48,6 +49,7 @@ type Keypress struct {
 	server  txn.Server
 	at      time.Time
 	skipped bool
+	secret  bool
 }
 
 // Read returns the key, after a media.Gap if an earlier one may have been lost, and the reply of a call that takes it itself.
@@ -81,7 +83,10 @@ func (s Side) PassOn(k Keypress, to *Leg) Reply {
 		return Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
 	}
 	to.Queue.Add(sipgo.INFO, k.content)
-	to.Queue[len(to.Queue)-1].From = sender{s.LocalTag, k.server.Seq}
+	passed := to.Queue[len(to.Queue)-1]
+	if passed.From = (sender{s.LocalTag, k.server.Seq}); k.secret {
+		passed.secret, passed.Content.Body = k.content.Body, []byte(unstoredBody)
+	}
 	s.Replies.Owed = append(s.Replies.Owed, &owed{Server: k.server, At: k.at})
 	s.Note(Decided)
 	return Reply{}

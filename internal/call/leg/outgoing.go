@@ -37,6 +37,9 @@ const (
 // Outgoing is an INVITE of ours, until its final response. The methods that a leg calls at every step or for any
 // message take a nil Outgoing for none.
 type Outgoing struct {
+	// Recordable has Prepare put first the codecs that can be recorded.
+	Recordable bool `cbor:"-"`
+
 	txn.Client `cbor:"1,keyasint"`
 	// Offer is absent if the caller made none; the end's 200 then has one.
 	Offer       sdp.Description `cbor:"2,keyasint,omitzero"`
@@ -110,6 +113,9 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
 		// And a callee that accepts SRTP need not offer it.
 		codecs = sdp.Common
+	}
+	if o.Recordable {
+		codecs = decodableFirst(codecs)
 	}
 	if len(codecs) > 0 {
 		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)

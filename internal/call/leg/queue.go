@@ -29,6 +29,7 @@ type request struct {
 	// From is set for a digit.
 	From sender `cbor:"6,keyasint,omitzero"`
 
+	secret  []byte    // The body, if that is not to be stored.
 	yieldAt time.Time // When a digit gives way to the BYE.
 	// held says that a digit has found no connection. It waits for a new one until heldUntil.
 	held      bool
@@ -99,6 +100,7 @@ func (q *Queue) withdraw() {
 
 func (q *Queue) settle(s Side) {
 	q.limitDigits(s)
+	*q = slices.DeleteFunc(*q, (*request).lostSecret)
 	r := q.head()
 	if r == nil || q.inFlight() {
 		return
@@ -136,8 +138,12 @@ func (r *request) probes(l *Leg) bool {
 }
 
 func (r *request) send(s Side) {
+	if r.lostSecret() {
+		return
+	}
 	d, content := cmp.Or(r.Fork, &s.Dialog), r.Content
 	content.Fields += r.Credentials.Fields
+	content.Body = r.body()
 	switch r.Method {
 	case sipgo.CANCEL:
 		d = s.Out.dialog(s.Leg)
@@ -158,7 +164,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	case res.IsProvisional():
 		r.Provisional()
 		return
-	case r.Method != sipgo.CANCEL && !res.IsSuccess() && r.Credentials.answer(s, res, cmp.Or(r.Fork, &s.Dialog).URI(), r.Content.Body):
+	case r.Method != sipgo.CANCEL && !res.IsSuccess() && r.Credentials.answer(s, res, cmp.Or(r.Fork, &s.Dialog).URI(), r.body()):
 		r.Client = txn.Client{Method: r.Method}
 		return
 	}

@@ -24,6 +24,8 @@ type Call interface {
 	Tell(l *Leg, news News)
 	// Keyed takes a digit of the end's, and returns the reply to it; zero if that is Owed.
 	Keyed(l *Leg, k Keypress) Reply
+	// RecordKey takes that key of the end's, and reports whether it may be used.
+	RecordKey(l *Leg, on bool) bool
 	Legs() []*Leg
 	AddLeg(state State, party routing.Party, way path.Path) *Leg
 	// End clears every leg. Departed is for an end that was talking, and ends the call unless that can do without it.

@@ -12,18 +12,33 @@ func (s *Store) Read(query notes.Query, done func(notes.Page, error)) {
 	}))
 }
 
-// txnsOf returns a transaction for each write, or none if no write has one.
+// txnsOf returns a transaction for each write and then their Notes, or none if no write has either.
 func txnsOf(writes []Write) (txns []notes.Txn) {
 	for i, w := range writes {
-		if w.Txn == nil {
-			continue
-		}
-		if txns == nil {
+		if txns == nil && (w.Txn != nil || w.Notes != nil) {
 			txns = make([]notes.Txn, len(writes))
 		}
-		txns[i] = *w.Txn
+		if txns = append(txns, w.Notes...); w.Txn != nil {
+			txns[i] = *w.Txn
+		}
 	}
 	return txns
+}
+
+// dealResults takes those of txnsOf.
+func dealResults(writes []Write, results []notes.Result, saves []Saved) {
+	if len(results) == 0 {
+		return
+	}
+	ofNotes := results[len(writes):]
+	for i, w := range writes {
+		for _, result := range ofNotes[:len(w.Notes)] {
+			if !result.Done {
+				saves[i].Unmet = append(saves[i].Unmet, result.Failed)
+			}
+		}
+		saves[i].Result, ofNotes = results[i], ofNotes[len(w.Notes):]
+	}
 }
 
 // submit sends a plain Save if there are no transactions, which every level takes.

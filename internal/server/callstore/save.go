@@ -32,6 +32,8 @@ type Write struct {
 	Insist  bool            // An admission is tried again too, and may use the ledger's reserve.
 	// Txn is committed in the same step, if there is one. It needs level 2, and a Number.
 	Txn *notes.Txn
+	// Notes are too, but have no Number and belong to no call.
+	Notes []notes.Txn
 	// Behind is set if an earlier save has no answer yet, and is where its version will be put. It needs level 2.
 	Behind *Version
 }
@@ -43,6 +45,7 @@ type Saved struct {
 	// Counts has the calls in the whole cluster, this one included, of each limited scope that it uses.
 	Counts map[call.Scope]int
 	Result notes.Result // Of the write's Txn.
+	Unmet  []string     // The key at which each of its Notes that failed did so.
 }
 
 // Save applies all the writes or none. An admission may fail. Any other write is tried until the ledger answers, which it
@@ -66,9 +69,7 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 		for i := range saves {
 			saves[i].complete(writes[i], command.Save.Writes[i], answer.Saved.Serial, answer.Saved.Counts[i])
 		}
-		for i, result := range answer.Results {
-			saves[i].Result = result
-		}
+		dealResults(writes, answer.Results, saves)
 		done(saves, nil)
 	}
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.Behind != nil }) {

@@ -17,6 +17,7 @@ func (o *Owner) revoke(st step) bool {
 		if message, received := event.(call.Received); received && c.machine.Revoke(message) {
 			c.queue, c.busy = slices.Insert(slices.Delete(c.queue, i, i+1), 0, event), false
 			o.reinstall(c, func(*anchor) bool { return true }) // The standbys have dropped their copies.
+			o.ask(c, call.Effects{Requests: st.effects.Requests})
 			return true
 		}
 	}

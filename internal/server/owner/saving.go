@@ -34,8 +34,8 @@ func (o *Owner) remove(last step) {
 		o.afterRequests(c, func() { o.save(last) })
 		return
 	}
-	recorded := c.outcome(call.Effects{Record: last.effects.Record}, o.View.Level)
-	last.effects.Record = nil
+	recorded := c.outcome(call.Effects{Record: last.effects.Record, Notes: last.effects.Notes}, o.View.Level)
+	last.effects.Record, last.effects.Notes = nil, nil
 	o.commit([]step{recorded}, func(step, cluster.Owned) { o.remove(last) })
 }
 
@@ -81,7 +81,7 @@ func (o *Owner) beginSave(st step) callstore.Write {
 	c.saveDue = false
 	c.saveSoon.Stop()
 	write := callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
-	write.Owned.Audio, write.Insist, write.Txn = st.audio, c.emergency, st.effects.Txn
+	write.Owned.Audio, write.Insist, write.Txn, write.Notes = st.audio, c.emergency, st.effects.Txn, st.effects.Notes
 	write.Behind = c.supersede()
 	return write
 }
@@ -114,6 +114,9 @@ func (o *Owner) committed(st step, saved callstore.Saved) {
 	c.patience.Stop()
 	o.Routes.Learn(c.id, o.Self, c.epoch)
 	o.watchAddresses(c, saved.Owned.Summary, false)
+	for _, key := range saved.Unmet {
+		c.queue = slices.Insert(c.queue, 0, call.Event(call.NoteRefused{Key: key}))
+	}
 	if txn := st.effects.Txn; txn != nil {
 		c.queue = slices.Insert(c.queue, 0, call.Event(call.Committed{Number: txn.Number, Result: saved.Result}))
 	}

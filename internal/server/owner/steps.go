@@ -60,7 +60,7 @@ func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
 
 // outcome works out all that carrying out the effects needs from the call's value.
 func (c *hosted) outcome(effects call.Effects, l level.Level) step {
-	st := step{call: c, effects: effects, saves: effects.Save || effects.Txn != nil || effects.Record != nil || effects.Done && c.admitted()}
+	st := step{call: c, effects: effects, saves: effects.Save || effects.Txn != nil || effects.Notes != nil || effects.Record != nil || effects.Done && c.admitted()}
 	st.deadline = c.machine.Deadline()
 	if !effects.Done && (st.saves || c.admitted()) {
 		st.anchors, st.dialogs = c.machine.Anchors(), c.machine.Dialogs()

@@ -1,0 +1,198 @@
+package call
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"stayline/internal/base/level"
+	"stayline/internal/call/leg"
+	"stayline/internal/call/order"
+	"stayline/internal/call/routing"
+	"stayline/internal/media"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip/txn"
+)
+
+// recorders decides for which of its tenants a call is recorded. An ordinary call has none.
+type recorders []*recorder
+
+// talkers are the legs that are in a conversation, with each other or in a room; 0 is nobody.
+type talkers [media.Channels]LegID
+
+func (rs *recorders) of(tenant string) *recorder {
+	if i := slices.IndexFunc(*rs, func(r *recorder) bool { return r.Tenant == tenant }); i >= 0 {
+		return (*rs)[i]
+	}
+	return nil
+}
+
+func (rs *recorders) add(tenant string) *recorder {
+	if rs.of(tenant) == nil {
+		*rs = append(*rs, &recorder{Tenant: tenant})
+	}
+	return rs.of(tenant)
+}
+
+// reached notes the settings of a number or a queue on the call's way.
+func (rs *recorders) reached(dir directory.Directory, target *routing.Target) {
+	if target.Number != "" {
+		number, _ := dir.NumberRow(target.Number)
+		rs.ask(number.Tenant, number.Record)
+	}
+	if target.IsScripted() {
+		queue, _ := dir.Queue(target.Tenant, target.Name)
+		rs.ask(target.Tenant, queue.Record)
+	}
+}
+
+func (rs *recorders) ask(tenant string, setting directory.Recording) {
+	if setting != "" {
+		r := rs.add(tenant)
+		r.Asked = r.Asked.With(setting)
+	}
+}
+
+// absorb takes over the settings of a call whose legs a transfer brings into this one.
+func (rs *recorders) absorb(other recorders) {
+	for _, r := range other {
+		rs.ask(r.Tenant, r.Asked)
+	}
+}
+
+// setting returns a tenant's for a conversation of the given legs, of which any may be nil.
+func (rs *recorders) setting(dir directory.Directory, tenant string, legs ...*leg.Leg) (setting directory.Recording) {
+	t, _ := dir.Tenant(tenant)
+	if t.Record == directory.RecordNever { // It is only the default.
+		t.Record = ""
+	}
+	if r := rs.of(tenant); r != nil {
+		setting = r.Asked
+	}
+	for _, l := range legs {
+		if l != nil && l.IsPhone() && l.Party.Tenant == tenant {
+			phone, _ := dir.Phone(tenant, l.Party.Extension)
+			setting = setting.With(cmp.Or(phone.Record, t.Record))
+		}
+	}
+	return cmp.Or(setting, t.Record)
+}
+
+func allowsRecording(setting directory.Recording) bool {
+	return setting == directory.RecordAlways || setting == directory.RecordOnDemand
+}
+
+// mayRecord reports whether two legs could be recorded, were they to talk.
+func (rs *recorders) mayRecord(dir directory.Directory, a, b *leg.Leg) bool {
+	may := func(tenant string) bool { return allowsRecording(rs.setting(dir, tenant, a, b)) }
+	return len(*rs) > 0 || may(a.Party.Tenant) || b.Party.Tenant != a.Party.Tenant && may(b.Party.Tenant)
+}
+
+func (c *call) talkers() (now talkers) {
+	for i, id := range c.Pair {
+		if l := c.leg(id); l != nil && l.State == leg.Up && c.converses(l) {
+			now[i] = id
+		}
+	}
+	return now
+}
+
+func (c *call) converses(l *leg.Leg) bool {
+	if peer := c.peer(l); peer != nil {
+		return peer.State == leg.Up
+	}
+	return c.Script != nil && c.far(l).Anchor.IsValid()
+}
+
+// settle follows everything else in a step that can change who talks. The settings are read only when that has changed.
+func (rs *recorders) settle(s *step) {
+	if s.View.Level < level.Two {
+		return
+	}
+	now := s.talkers()
+	if now != s.judged {
+		s.judged = now
+		rs.judge(s, s.leg(now[0]), s.leg(now[1]))
+	}
+	for i, r := range *rs {
+		r.settle(s, now, i)
+	}
+}
+
+func (rs *recorders) judge(s *step, a, b *leg.Leg) {
+	for _, l := range []*leg.Leg{a, b} {
+		if l == nil || l == b && a != nil && a.Party.Tenant == b.Party.Tenant {
+			continue
+		}
+		if setting := rs.setting(s.Directory, l.Party.Tenant, a, b); setting == directory.RecordAlways || rs.of(l.Party.Tenant) != nil {
+			r := rs.add(l.Party.Tenant)
+			r.Always, r.Excluded = r.Always || setting == directory.RecordAlways, setting == directory.RecordNever
+		}
+	}
+}
+
+func (rs *recorders) obey(s *step, tenant string, action order.Action) order.Refusal {
+	present := slices.DeleteFunc(slices.Clone(s.Legs), func(l *leg.Leg) bool { return l.State == leg.Clearing || l.Party.Tenant != tenant })
+	setting, r := rs.setting(s.Directory, tenant, present...), rs.of(tenant)
+	always := setting == directory.RecordAlways || r != nil && r.Always
+	switch {
+	case len(present) == 0:
+		return order.NoPart
+	case action == order.StartRecording && !always && !allowsRecording(setting):
+		return order.NotRecordable
+	case action == order.StopRecording && always:
+		return order.AlwaysRecorded
+	case action == order.StartRecording, action == order.StopRecording:
+		rs.add(tenant).Demanded = action == order.StartRecording
+	default:
+		rs.add(tenant).Paused = action == order.PauseRecording
+	}
+	s.judged = talkers{}
+	s.Note(leg.Decided)
+	return ""
+}
+
+// pressed takes a phone's Record key, and reports whether the phone may use that.
+func (rs *recorders) pressed(s *step, l *leg.Leg, on bool) bool {
+	obeys := func(action order.Action) bool { return rs.obey(s, l.Party.Tenant, action) == "" }
+	switch {
+	case s.View.Level < level.Two || !l.IsPhone() || l.State != leg.Up:
+		return false
+	case on:
+		return obeys(order.StartRecording) && obeys(order.ResumeRecording)
+	}
+	return rs.of(l.Party.Tenant) != nil && (obeys(order.StopRecording) || obeys(order.PauseRecording))
+}
+
+// paused reports whether any tenant has asked that nothing be stored. That holds for the others' recordings too.
+func (rs *recorders) paused() bool {
+	return slices.ContainsFunc(*rs, func(r *recorder) bool { return r.Paused })
+}
+
+func (rs *recorders) deadline() (next time.Time) {
+	for _, r := range *rs {
+		next = txn.Earliest(next, r.RetryAt)
+	}
+	return next
+}
+
+func (rs *recorders) take(s *step, event Event) {
+	for _, r := range *rs {
+		r.take(s, event)
+	}
+}
+
+// track comes before a leg's spare anchor is given its Spec, since the end may be sending there.
+func (rs *recorders) track(l *leg.Leg, spec *media.Spec) {
+	if r := rs.of(l.Party.Tenant); r != nil && r.At == l.ID {
+		spec.Track = r.track(l)
+	}
+}
+
+func (rs *recorders) announce(l *leg.Leg, spec *media.Spec) {
+	for _, r := range *rs {
+		if slices.Contains(r.Untold[:], l.ID) && spec.Prompt.Number == 0 {
+			spec.Prompt, spec.Codecs = r.Notice, l.PlayerCodecs()
+		}
+	}
+}

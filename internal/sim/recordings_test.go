@@ -1,0 +1,9 @@
+package sim
+
+import "testing"
+
+func TestRecordedSeeds(t *testing.T) { playSeeds(t, DrawRecorded, (*seedCount+4)/5) }
+
+func TestEveryStepOfARecordedCall(t *testing.T) {
+	strikeEveryStep(t, Plan{Recorded: true}, []string{"outbound", "hold", "blind-transfer", "attended-transfer"})
+}

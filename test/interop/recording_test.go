@@ -1,0 +1,110 @@
+package interop
+
+import (
+	"encoding/binary"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/base/config"
+	"stayline/internal/base/nettest"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
+	"stayline/internal/recording"
+)
+
+// ordersRecording gives the only call an order, and returns when that was confirmed.
+func (s *site) ordersRecording(action string) time.Time {
+	s.t.Helper()
+	calls, err := s.api.Calls(s.t.Context())
+	nettest.Must(s.t, err)
+	nettest.Must(s.t, s.api.Do(s.t.Context(), api.Request{Method: http.MethodPost, Path: "/v1/calls/" + string(calls[0].ID) + "/recording/" + action}, nil))
+	return time.Now()
+}
+
+// onlyRecording waits for it, and returns the frames of each of its channels.
+func (s *site) onlyRecording() (_ recording.CallRecording, frames [2][][]byte) {
+	s.t.Helper()
+	var page api.Page[recording.CallRecording]
+	eventually(s.t, "there is one recording", func() bool {
+		return s.api.Do(s.t.Context(), api.Request{Path: "/v1/recordings"}, &page) == nil && len(page.Items) == 1
+	})
+	var wav []byte
+	nettest.Must(s.t, s.api.Stream(s.t.Context(), api.Request{Path: "/v1/recordings/" + page.Items[0].ID + "/audio"}, func(body io.Reader) (err error) {
+		wav, err = io.ReadAll(body)
+		return err
+	}))
+	var left, right []byte
+	for pair := range slices.Chunk(wav[44:][:binary.LittleEndian.Uint32(wav[40:])], 4) {
+		left, right = append(left, pair[:2]...), append(right, pair[2:]...)
+	}
+	s.t.Logf("%+v", page.Items[0])
+	return page.Items[0], [2][][]byte{slices.Collect(slices.Chunk(left, frameBytes)), slices.Collect(slices.Chunk(right, frameBytes))}
+}
+
+func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testing.T) {
+	if !isolated(t, "baresip", "linphonec") {
+		return
+	}
+	s := newSite(t, config.ModeARP)
+	ann, bob, cy := s.newPhone(baresip, setup{Transport: "tls"}), s.newPhone(linphone, setup{server: 1}), s.newPhone(baresip, setup{server: 2})
+	var file directory.File
+	notice, err := file.AddSound(toneFile(signals["main"], 1))
+	nettest.Must(t, err)
+	file.Tenants = []directory.Tenant{{Name: "acme", Record: directory.RecordAlways, AnnounceRecording: true, Prompts: map[string]string{"call_is_recorded": notice}}}
+	s.apply(file)
+	ann.call(bob)
+	// Each stretch of talk outlasts what the next fault may cost.
+	var talks [][2]time.Time
+	talk := func(other *phone) {
+		from := time.Now()
+		for time.Since(from) < 2*time.Second {
+			ann.talksWith(other)
+		}
+		talks = append(talks, [2]time.Time{from, time.Now()})
+	}
+	for _, strike := range []fault{kill, freeze} {
+		talk(bob)
+		s.takeOver(strike)
+	}
+	talk(bob)
+	pausedAt := s.ordersRecording("pause")
+	s.takeOver(kill)
+	ann.talksWith(bob)
+	resumedAt := time.Now()
+	s.ordersRecording("resume")
+	s.takeOver(drain)
+	talk(bob)
+	bob.say(bob.transfer, bob.uri(cy.Extension))
+	cy.rings()()
+	talk(cy)
+	ann.hangUpOn(cy)
+
+	made, frames := s.onlyRecording()
+	frameAt := func(at time.Time) int { return min(int(at.Sub(made.At)/(20*time.Millisecond)), len(frames[0])) }
+	for i, stretch := range talks {
+		callee, from, until := bob, frameAt(stretch[0]), frameAt(stretch[1])
+		if i == len(talks)-1 {
+			callee = cy
+		}
+		if !slices.ContainsFunc(frames[0][from:until], ann.tone) || !slices.ContainsFunc(frames[1][from:until], callee.tone) {
+			t.Errorf("stretch %d of talk is not on both channels", i)
+		}
+	}
+	if !slices.ContainsFunc(frames[1], tone(signals["main"])) || slices.ContainsFunc(frames[1], ann.tone) {
+		t.Error("the second channel lacks the announcement, or has the caller")
+	}
+	loud := func(frame []byte) bool { return slices.ContainsFunc(frame, func(b byte) bool { return b != 0 }) }
+	for _, channel := range frames {
+		if slices.ContainsFunc(channel[frameAt(pausedAt)+1:frameAt(resumedAt)], loud) {
+			t.Error("it has sound from the pause")
+		}
+	}
+	for _, reason := range []string{"lost", "pause"} {
+		if !slices.ContainsFunc(made.Gaps, func(gap recording.RecordingGap) bool { return gap.Reason == reason }) {
+			t.Errorf("it lists no gap for %q", reason)
+		}
+	}
+}

@@ -65,5 +65,9 @@ Harsh 21024214 was 1.3 s short, and was never read. It no longer fails, at 68b93
 A callee that rings through a fault is not asked afterwards whether it still rings. If it answers within 8.5 s on UDP, or at any time on a connection, its leg has a doubt back to its 180, though its bill is right. A copy of the INVITE, a second after the fault, would settle that.
 
 Each new batch of seeds has found a bill that was shorter than it need be, or outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All are mended.
+At 410942af, 25,000 usual, 5,000 harsh and 2,500 silent seeds from 31020000 had no bill outside its doubt. Two usual ones state a doubt where the judge sees no fault:
+
+- In 31034736 a move of 0.4 s lost a BYE's first copy, and the network its third. The bill is 0.5 s short.
+- In 31041749 a callee's 200 came in a run of faults, and its leg is 1 s short. The cause was not traced.
 
 **Tests.** `TestSeedsThatOnceGaveAShortBill`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

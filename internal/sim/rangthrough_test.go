@@ -8,3 +8,7 @@ import "testing"
 func TestACalleeThatRangThroughAFaultHasNoDoubt(t *testing.T) {
 	replaySeeds(t, DrawQueues, map[string][]uint64{"it answered some seconds after the fault": {27, 154, 383, 693, 908}})
 }
+
+func TestSeedsWithANeedlessDoubt(t *testing.T) {
+	replaySeeds(t, Draw, map[string][]uint64{"the judge sees no fault": {31034736, 31041749}})
+}

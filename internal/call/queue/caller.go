@@ -135,6 +135,8 @@ func (c *Caller) wait(w script.World, q directory.Queue, last script.Outcome) []
 		return []script.Verb{script.Commit(request.replace(c.Ticket)), script.Play(spoken.CallbackPromise + spoken.Goodbye), script.HangUp(routing.Completed)}
 	case last.Of == script.Asks && !last.Failed():
 		return []script.Verb{script.Play(position(last.Count) + proposal)}
+	case txn.Due(c.AnnounceAt, w.Now) && w.Line.Holding: // A Play would wait for the hold to end, past any limit.
+		c.AnnounceAt = time.Time{}
 	case txn.Due(c.AnnounceAt, w.Now):
 		c.AnnounceAt = time.Time{}
 		if tenant, _ := c.Ticket.Queue(); q.AnnounceSeconds > 0 {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/call/queue"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 	"stayline/internal/queues"
@@ -217,7 +216,7 @@ func (j *judge) judgeQueueReports() {
 		}
 	}
 	for _, agent := range j.observed.Agents {
-		if agent.Status != queue.In || agent.State == queues.Busy || agent.State == queues.Ringing {
+		if agent.Status != "in" || agent.State == queues.Busy || agent.State == queues.Ringing {
 			j.count(scenario.StuckCalls, "agent %s of %s is %s and %s", agent.Agent, agent.Tenant, agent.Status, agent.State)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"stayline/internal/call/queue"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
@@ -53,6 +52,6 @@ func init() {
 		{"agent left idle", scenario.OfferDelayMax, func(y *story) { y.scenario.Pass[scenario.OfferDelayMax] = 1000; y.queue(41.1, 45.2) }},
 		{"wrong agent recorded", scenario.WrongReports, func(y *story) { y.queue(41.1, 44.2).Agent = "1000" }},
 		{"answer counted twice", scenario.WrongReports, func(y *story) { y.queue(41.1, 44.2); y.observed.Queues[0].Answered++ }},
-		{"agent stuck as busy", scenario.StuckCalls, func(y *story) { y.observed.Agents = []queues.Agent{{Status: queue.In, State: queues.Busy}} }},
+		{"agent stuck as busy", scenario.StuckCalls, func(y *story) { y.observed.Agents = []queues.Agent{{Status: "in", State: queues.Busy}} }},
 	}...)
 }

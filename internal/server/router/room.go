@@ -15,10 +15,10 @@ const (
 )
 
 // RoomFor returns the length at which the message is dropped from a queue for one call, whether that waits for the
-// call's owner or for its save. Reports go first and hang-ups last.
+// call's owner or for its save. Reports and hints go first and hang-ups last.
 func RoomFor(message peer.ToOwner) int {
 	switch received := message.SIP; {
-	case message.Report != nil:
+	case message.Report != nil, message.Hint != nil:
 		return maxRepeated / 2
 	case received == nil || received.Message.CSeq().MethodName == sipgo.BYE || received.Message.CSeq().MethodName == sipgo.CANCEL:
 		return maxWaiting

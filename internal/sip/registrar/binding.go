@@ -5,7 +5,6 @@ package registrar
 
 import (
 	"net/netip"
-	"net/url"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -76,7 +75,7 @@ func decode(phone ledger.Phone, at netip.Addr) (bindings []Binding, _ error) {
 
 // pathOf names an extension in the ledger.
 func pathOf(tenant, extension string) string {
-	return url.PathEscape(tenant) + "/" + url.PathEscape(extension)
+	return ledger.PhonePath(tenant, extension)
 }
 
 func (b *Binding) address() netip.Addr { return b.Flow.Local.Addr() }

@@ -119,6 +119,9 @@ func (w *world) finish() {
 			w.failf("%s", strings.Join(e.Faults, "\n"))
 		}
 	}
+	if w.gone[placedID] {
+		dialled++
+	}
 	ids := map[ident.CallID]bool{}
 	for _, r := range w.records {
 		ids[r.ID] = true

@@ -228,6 +228,7 @@ func (w *world) answer(ask call.Ask) call.Replied {
 		if replied.Refused = err != nil; err == nil {
 			w.dir = next
 		}
+	case ask.Count != nil: // Nobody is ahead.
 	case ask.Notes != nil:
 		replied.Page = w.books.read(*ask.Notes)
 	default:

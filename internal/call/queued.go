@@ -40,6 +40,9 @@ func (Dispatch) isRequest() {}
 // offering reports whether the hunt is for agents. The caller hears nothing of them until one answers.
 func (c *call) offering() bool { return c.Script != nil && c.Script.Doing() == script.Offers }
 
+// servesTheDeaf reports whether an end that has no codec for prompts keeps its own, and hears silence.
+func (p *program) servesTheDeaf() bool { return p.Caller != nil || p.Login != nil || p.Callback != nil }
+
 // legsSoFar is what counts against maxLegs.
 func (c *call) legsSoFar() int { return int(c.LastLeg - c.Unlisted) }
 

@@ -75,6 +75,9 @@ func (s *step) release() {
 	const unrepeated = 1 << 31
 	if len(s.released) > 0 {
 		txn := *cmp.Or(s.out.Txn, &notes.Txn{Number: unrepeated | s.ScriptSerial})
+		if s.Ended { // Its last step may have asked for a ticket, which would keep an agent until the ends are cleared.
+			txn.Hold = nil
+		}
 		txn.Release, s.out.Txn = slices.Concat(txn.Release, s.released), &txn
 	}
 }
@@ -94,6 +97,9 @@ func (p *scripted) far(l *leg.Leg) leg.Far {
 		return leg.Far{}
 	}
 	far := l.Player()
+	if l.Deaf() && p.Program.servesTheDeaf() {
+		far.Session.Remote.Codecs = l.Session.Wants()
+	}
 	far.Session.Holding, far.Music = p.Doing() == script.Waits && p.Program.Supervisor == nil || p.Program.Caller.Waits(), &p.Music
 	return far
 }

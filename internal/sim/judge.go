@@ -165,11 +165,11 @@ func (j *judge) watch() {
 	}
 	switch left := j.leftover(); {
 	case left == "":
-		j.audit()
-		j.checkRinging()
 		for _, s := range w.street.stages {
 			s.checkQueues()
 		}
+		j.audit()
+		j.checkRinging()
 		j.finished = true
 	case w.now > runLimit:
 		w.fail("never cleared: %s", left)

@@ -183,6 +183,10 @@ func (s *Script) Advance(w World, p Program) Effects {
 }
 
 func (s *Script) move(w World, p Program, v *Verb) {
+	if w.Line.Deaf && v.Kind == Plays {
+		s.finish(Outcome{})
+		return
+	}
 	if w.Line.Holding && !v.Urgent && (v.Kind == Plays || v.Kind == Gathers) {
 		s.suspend()
 		return

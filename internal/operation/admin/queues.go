@@ -167,5 +167,8 @@ func (s *queuesAPI) getAgent(ctx context.Context, in *InTenant) (queues.Agent, e
 }
 
 func (s *queuesAPI) setAgent(ctx context.Context, in *putInTenant[api.AgentChange]) (queues.Agent, error) {
+	if !slices.Contains([]queue.Status{queue.In, queue.Out, queue.Paused}, in.Body.Status) {
+		return queues.Agent{}, refuse(http.StatusUnprocessableEntity, "status must be in, out or paused, not %.40q", in.Body.Status)
+	}
 	return s.agent(ctx, in.InTenant, in.Body.Status)
 }

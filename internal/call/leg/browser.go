@@ -59,12 +59,12 @@ func (d *DTLS) take(s Side, ended *media.Handshake) {
 		*d = DTLS{Agreed: ended}
 		s.Note(Granted)
 	case s.State != Up: // It cannot be sent an offer yet, and the report is repeated.
-	case d.Failures+1 >= maxHandshakes:
-		s.Call.Departed(s.Leg, routing.AudioLost, s.Now)
-	default:
+	case d.Failures+1 < maxHandshakes:
 		d.Failures++
 		s.Session.RenewKey(s.Rand)
 		s.Audio.Learnt = media.Learnt{}
 		s.Note(Granted)
+	case !s.Call.Status().Emergency: // A silent call still tells the service who needs help.
+		s.Call.Departed(s.Leg, routing.AudioLost, s.Now)
 	}
 }

@@ -92,7 +92,7 @@ type orders struct {
 func ordersOf(spec *media.Spec) orders {
 	return orders{
 		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, direct: spec.Direct,
-		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote,
+		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote || spec.WebRTC.On(),
 	}
 }
 

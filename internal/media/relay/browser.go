@@ -91,7 +91,7 @@ func (a *anchor) beginAsClient(all *handshakes) {
 }
 
 func (a *anchor) begin(all *handshakes, to netip.AddrPort) {
-	try := &attempt{Handshake: webrtc.NewHandshake(), anchor: a, secret: a.spec.WebRTC.Secret, client: a.spec.WebRTC.Client, to: to}
+	try := &attempt{Handshake: webrtc.NewHandshake(webrtc.GCM, webrtc.CounterMode), anchor: a, secret: a.spec.WebRTC.Secret, client: a.spec.WebRTC.Client, to: to}
 	select {
 	case all.begun <- try:
 		a.browser.attempt = try

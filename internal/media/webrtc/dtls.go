@@ -28,9 +28,16 @@ const (
 
 var errTooLong = errors.New("the DTLS handshake has too many datagrams")
 
-var suites = map[dtls.SRTPProtectionProfile]string{
-	dtls.SRTP_AEAD_AES_128_GCM: "AEAD_AES_128_GCM", dtls.SRTP_AES128_CM_HMAC_SHA1_80: "AES_CM_128_HMAC_SHA1_80",
-}
+// Suite is one of SRTP that a handshake can agree on.
+type Suite = dtls.SRTPProtectionProfile
+
+// The suites. GCM costs less.
+const (
+	GCM         = dtls.SRTP_AEAD_AES_128_GCM
+	CounterMode = dtls.SRTP_AES128_CM_HMAC_SHA1_80
+)
+
+var suiteNames = map[Suite]string{GCM: "AEAD_AES_128_GCM", CounterMode: "AES_CM_128_HMAC_SHA1_80"}
 
 // InHandshake reports whether a datagram is part of a handshake, and Opens whether it is part of its first message.
 func InHandshake(datagram []byte) bool {
@@ -55,10 +62,15 @@ type Agreement struct {
 }
 
 // Handshake is one side of one DTLS handshake.
-type Handshake struct{ in chan []byte }
+type Handshake struct {
+	in     chan []byte
+	suites []Suite
+}
 
 // NewHandshake returns one that keeps datagrams until it is Run.
-func NewHandshake() *Handshake { return &Handshake{make(chan []byte, maxDatagrams)} }
+func NewHandshake(suites ...Suite) *Handshake {
+	return &Handshake{make(chan []byte, maxDatagrams), suites}
+}
 
 // Take copies a datagram from the other side, or drops it if too many wait.
 func (h *Handshake) Take(datagram []byte) {
@@ -73,7 +85,7 @@ func (h *Handshake) Run(ctx context.Context, secret Secret, client bool, send fu
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
 	wire := &wire{in: h.in, done: ctx.Done(), stop: cancel, send: send, server: !client}
-	conn, err := open(wire, secret)
+	conn, err := h.open(wire, secret)
 	if err != nil {
 		return Agreement{}, err
 	}
@@ -94,14 +106,14 @@ func (h *Handshake) Run(ctx context.Context, secret Secret, client bool, send fu
 	}
 	keys, encode := &config.Keys, base64.StdEncoding.EncodeToString
 	return Agreement{
-		Suite: suites[profile], Certificate: state.PeerCertificates[0], LastFlight: lastFlight,
+		Suite: suiteNames[profile], Certificate: state.PeerCertificates[0], LastFlight: lastFlight,
 		RemoteKey: encode(slices.Concat(keys.RemoteMasterKey, keys.RemoteMasterSalt)), LocalKey: encode(slices.Concat(keys.LocalMasterKey, keys.LocalMasterSalt)),
 	}, nil
 }
 
-func open(w *wire, secret Secret) (*dtls.Conn, error) {
+func (h *Handshake) open(w *wire, secret Secret) (*dtls.Conn, error) {
 	certificate, repeats := dtls.WithCertificates(secret.certificate()), dtls.WithFlightInterval(firstRepeat)
-	profiles := dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80)
+	profiles := dtls.WithSRTPProtectionProfiles(h.suites...)
 	quiet := dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{Writer: io.Discard})
 	if !w.server {
 		return dtls.ClientWithOptions(w, w.LocalAddr(), certificate, repeats, profiles, quiet, dtls.WithInsecureSkipVerify(true))

@@ -1,0 +1,171 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"net/netip"
+	"testing"
+
+	"github.com/pion/srtp/v3"
+	"github.com/pion/stun/v4"
+
+	"stayline/internal/media"
+	"stayline/internal/media/webrtc"
+)
+
+const anchorSecret, browserSecret webrtc.Secret = "anchor", "browser"
+
+// browserCall has a browser at the first of two servers. Its packets come from another address than its signalling.
+type browserCall struct {
+	*site
+	browser, phone *end
+}
+
+func newBrowserCall(t *testing.T, expected media.WebRTC) *browserCall {
+	c := &browserCall{site: newSteppedSite(t)}
+	holder, _ := c.server(), c.server()
+	expected.Secret = anchorSecret
+	c.browser, c.phone = c.call(holder, holder, func(a, _ *media.Spec) {
+		a.Remote, a.RemoteRTCP, a.SignalIP, a.WebRTC = netip.AddrPort{}, netip.AddrPort{}, c.ip(200), expected
+	})
+	return c
+}
+
+func iceCheck(secret webrtc.Secret) []byte {
+	fragment, password := secret.Credentials("")
+	return stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(fragment+":b"), stun.RawAttribute{Type: stun.AttrUseCandidate},
+		stun.NewShortTermIntegrity(password)).Raw
+}
+
+// isAnswered sends a good check, whose response must be the next thing that the port gets.
+func (c *browserCall) isAnswered(p port) {
+	c.t.Helper()
+	request := iceCheck(anchorSecret)
+	p.send(request, c.browser.spec.Anchor)
+	if got, _ := p.receive(patience); !webrtc.IsSTUN(got) || !bytes.Equal(got[8:20], request[8:20]) {
+		c.t.Fatalf("a check got %x", got)
+	}
+}
+
+// shake plays the browser's side until the test calls finish.
+func (c *browserCall) shake() (finish func() webrtc.Agreement) {
+	b, h := c.browser, webrtc.NewHandshake(webrtc.GCM)
+	anchor, client, agreed := b.spec.Anchor, !b.spec.WebRTC.Client, make(chan webrtc.Agreement, 1)
+	ctx, stop := context.WithCancel(c.t.Context())
+	b.send(iceCheck(anchorSecret), anchor)
+	go func() {
+		defer stop()
+		result, _ := h.Run(ctx, browserSecret, client, func(data []byte) { b.send(data, anchor) })
+		b.send(result.LastFlight, anchor)
+		agreed <- result
+	}()
+	read := make(chan struct{})
+	go func() {
+		for ctx.Err() == nil {
+			if data, _ := b.receive(10 * tick); webrtc.IsDTLS(data) {
+				h.Take(data)
+			}
+		}
+		close(read)
+	}()
+	c.t.Cleanup(func() { <-read; <-agreed })
+	return func() webrtc.Agreement {
+		<-read
+		result := <-agreed
+		close(agreed)
+		for data := []byte{}; data != nil; { // Copies of flights.
+			data, _ = c.clock.receive(b.port)
+		}
+		return result
+	}
+}
+
+func (c *browserCall) outcome() media.Report {
+	b := c.browser
+	return b.holder.reported(c.t, b.spec.Anchor, func(r media.Report) bool { return r.Handshake != nil })
+}
+
+func (c *browserCall) talks(agreed webrtc.Agreement) {
+	c.t.Helper()
+	cipher := func(key string) *srtp.Context {
+		raw := must(base64.StdEncoding.DecodeString(key))
+		return must(srtp.CreateContext(raw[:16], raw[16:], srtp.ProtectionProfileAeadAes128Gcm))
+	}
+	said := c.phone.speak()
+	if got, _ := c.clock.receive(c.browser.port); !bytes.HasSuffix(must(cipher(agreed.RemoteKey).DecryptRTP(nil, got, nil)), said[12:]) {
+		c.t.Fatalf("the browser heard %x", got)
+	}
+	said = c.browser.next()
+	c.browser.send(must(cipher(agreed.LocalKey).EncryptRTP(nil, said, nil)), c.browser.spec.Anchor)
+	c.clock.hears(c.phone, said)
+	c.phone.control.send(binary.BigEndian.AppendUint32([]byte{0x80, 201, 0, 1}, c.phone.ssrc), above(c.phone.spec.Anchor))
+	if _, from := c.clock.receive(c.browser.port); from != c.browser.spec.Anchor {
+		c.t.Fatalf("the browser got RTCP from %v", from)
+	}
+}
+
+func TestABrowserTalksThroughAnHeirThatHasOnlyTheSpec(t *testing.T) {
+	for name, client := range map[string]bool{"as server": false, "as client": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newBrowserCall(t, media.WebRTC{Fingerprint: browserSecret.Fingerprint(), Client: client})
+			b, finish := c.browser, c.shake()
+			report := c.outcome()
+			b.spec.SRTP, b.spec.WebRTC.LastFlight, b.spec.Learnt = report.Handshake.SRTP, report.Handshake.LastFlight, report.Learnt
+			c.all[0].Close() // Before it could send a last flight.
+			c.clock.relays = c.clock.relays[1:]
+			c.change(fence(c.all[0]), c.all[1])
+			c.change(move(c.all[0].ip, c.all[1], false), c.all[1])
+			b.reopenAt(c.all[1])
+			c.phone.reopenAt(c.all[1])
+			agreed := finish()
+			c.talks(agreed)
+			c.isAnswered(b.port)
+			c.isAnswered(listen(t, c.ip(103))) // A copy of a check, from elsewhere, does not draw a talking end's audio.
+			c.talks(agreed)
+		})
+	}
+}
+
+func TestNothingPassesWithoutACheckAndKeys(t *testing.T) {
+	t.Parallel()
+	c := newBrowserCall(t, media.WebRTC{Fingerprint: browserSecret.Fingerprint()})
+	b := c.browser
+	for _, junk := range [][]byte{iceCheck("another"), {0}, {22}, {}} {
+		b.send(junk, b.spec.Anchor)
+	}
+	c.isAnswered(b.port)
+	c.clock.drops(b, c.phone)
+	c.clock.drops(c.phone, b)
+
+	neighbour := listen(t, b.at().Addr())
+	neighbour.send(laterFlight, b.spec.Anchor)
+	c.clock.pass(tick)
+	if c.shake(); c.outcome().Handshake.SRTP.Suite == "" {
+		t.Error("a neighbour has spoilt the handshake")
+	}
+}
+
+// laterFlight begins as a client's Certificate does.
+var laterFlight = []byte("\x16\xfe\xfd\x00\x00\x00\x00\x00\x00\x00\x01\x00\x01\x0b")
+
+func TestAHandshakeThatCannotBeUsedIsReportedWithoutKeys(t *testing.T) {
+	for name, play := range map[string]func(*browserCall){
+		"another certificate": func(c *browserCall) { c.shake() },
+		"begun with another holder": func(c *browserCall) {
+			c.isAnswered(c.browser.port)
+			c.browser.send(laterFlight, c.browser.spec.Anchor)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newBrowserCall(t, media.WebRTC{Fingerprint: webrtc.Secret("another").Fingerprint()})
+			play(c)
+			if got := *c.outcome().Handshake; got != (media.Handshake{Association: c.browser.spec.WebRTC.Association()}) {
+				t.Errorf("%+v", got)
+			}
+		})
+	}
+}

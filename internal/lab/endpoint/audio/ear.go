@@ -103,7 +103,7 @@ func (s *Stream) checkSilence(now trace.Time) {
 }
 
 func (s *Stream) receive(l *lane, packet *udp.Packet) {
-	if isRTCP(packet.Data) {
+	if s.browser != nil && s.converse(packet) || isRTCP(packet.Data) {
 		return
 	}
 	payload, ok := s.admit(l, packet)

@@ -32,7 +32,7 @@ const (
 	tick           = PacketTime / phases
 	streamsPerLane = 1050
 	batchSize      = 64
-	maxPacketBytes = 512
+	maxPacketBytes = 1216 // A flight of DTLS.
 	// A server's frames leave once frameBatch wait. There is room for more, so that no port is locked meanwhile.
 	frameBatch, frameRoom = 32, 256
 	// A ring outlasts the half second of lateness that makes any run void.

@@ -38,7 +38,10 @@ func (s *Stream) report(l *lane, now trace.Time) {
 	if r.cipher != nil {
 		packet, _ = r.cipher.EncryptRTCP(nil, packet, nil) // It fails only on a packet that is malformed.
 	}
-	s.transmit(l, packet, netip.AddrPortFrom(to.Addr(), to.Port()+1))
+	if s.browser == nil {
+		to = netip.AddrPortFrom(to.Addr(), to.Port()+1)
+	}
+	s.transmit(l, packet, to)
 }
 
 // isRTCP tells the two protocols apart as RFC 5761 §4 does.

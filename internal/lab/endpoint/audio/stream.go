@@ -42,6 +42,7 @@ type Session struct {
 	Send, Receive       bool
 	EventPayloadType    uint8  // The far side's; 0 for none.
 	SendKey, ReceiveKey []byte // Nil for plain RTP.
+	WebRTC              *WebRTC
 }
 
 // Stream is one end's audio, both ways. Its methods may be called while the engine runs.
@@ -61,6 +62,7 @@ type Stream struct {
 	voice    voice
 	ear      ear
 	reporter *reporter // Nil without RTCP.
+	browser  *browser  // Nil without WebRTC.
 }
 
 func newStream(e *Engine, address netip.Addr, owner Owner) *Stream {
@@ -87,7 +89,13 @@ func (s *Stream) HiddenPort() uint16 { return s.otherPort }
 func (s *Stream) Negotiate(session Session) error {
 	s.port.mu.Lock()
 	defer s.port.mu.Unlock()
-	var err error
+	if session.WebRTC != nil {
+		s.negotiateWebRTC(&session)
+	}
+	return s.adopt(session)
+}
+
+func (s *Stream) adopt(session Session) (err error) {
 	if !bytes.Equal(session.SendKey, s.session.SendKey) {
 		if s.voice.cipher, err = newSealer(session.SendKey); err != nil {
 			return err
@@ -121,6 +129,7 @@ func (s *Stream) Close() {
 	s.port.mu.Lock()
 	defer s.port.mu.Unlock()
 	s.leavePort()
+	s.browser.close()
 }
 
 // joinPort and leavePort need the port's lock.

@@ -75,7 +75,10 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 	if s.ear.attention != nil {
 		s.checkCluster(now)
 	}
-	if s.reporter != nil {
+	if s.browser != nil {
+		s.browse(l, now)
+	}
+	if s.reporter != nil && s.maySend(now) {
 		s.report(l, now)
 	}
 	if !v.onWire.to.IsValid() {
@@ -141,7 +144,9 @@ func (s *Stream) sendDigit(l *lane, now trace.Time) {
 func (s *Stream) send(l *lane, packet []byte, payloadType uint8, marker bool, timestamp uint32, now trace.Time) {
 	const version2 = 0x80
 	v := &s.voice
-	v.sequence++
+	if v.sequence++; !s.maySend(now) {
+		return
+	}
 	packet[0], packet[1] = version2, payloadType
 	if marker {
 		packet[1] |= markerBit

@@ -52,7 +52,7 @@ func (c *call) listen() {
 		}
 		h.active = true
 		// An end behind NAT hears nothing until its own first packet has reached the cluster.
-		h.cancel = t.after(h.grace+max(a.rtt, b.rtt)+2*audio.PacketTime, func() {
+		h.cancel = t.after(h.grace+max(a.rtt, b.rtt)+max(a.Stream.SetupTime(), b.Stream.SetupTime())+2*audio.PacketTime, func() {
 			a.listenTo(b)
 			b.listenTo(a)
 		})

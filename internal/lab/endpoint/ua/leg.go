@@ -97,7 +97,9 @@ func (l *Leg) open(use Use) error {
 	if a.Hidden.IsValid() {
 		l.session.address = netip.AddrPortFrom(a.Hidden, stream.HiddenPort())
 	}
-	if a.Party.SRTP {
+	if a.Party.Transport == string(scenario.WSS) {
+		l.session.browser = newBrowser()
+	} else if a.Party.SRTP {
 		l.session.key = newKey()
 	}
 	return nil
@@ -171,7 +173,7 @@ func (l *Leg) retarget(m *Message) {
 // read parses and checks the cluster's SDP. One that cannot be used is logged, and gives nil.
 func (l *Leg) read(body []byte) *description {
 	d, err := parseDescription(body)
-	if err == nil && (d.key != nil) != (l.session.key != nil) {
+	if err == nil && ((d.key != nil) != (l.session.key != nil) || (d.webRTC != nil) != (l.session.browser != nil)) {
 		err = errors.New("one side uses SRTP and the other does not")
 	}
 	if err != nil {
@@ -193,7 +195,7 @@ func (l *Leg) apply(d *description) {
 	agreed := l.session.agreed()
 	err := l.Stream.Negotiate(audio.Session{
 		Remote: d.address, Send: agreed.send, Receive: agreed.receive, EventPayloadType: d.eventType,
-		SendKey: l.session.key, ReceiveKey: d.key,
+		SendKey: l.session.key, ReceiveKey: d.key, WebRTC: l.session.browser.with(d.webRTC),
 	})
 	if err != nil {
 		l.LogError("sdp", err.Error())

@@ -33,6 +33,7 @@ type description struct {
 	eventType        uint8
 	key              []byte
 	cryptoTag        string
+	webRTC           *audio.WebRTC
 }
 
 func parseDescription(body []byte) (*description, error) {
@@ -64,6 +65,10 @@ func parseDescription(body []byte) (*description, error) {
 	}
 	if ip.IsUnspecified() || d.address.Port() == 0 { // RFC 3264 §8.4.
 		d.direction.receive = false
+	}
+	if slices.Contains(media.MediaName.Protos, "TLS") {
+		d.webRTC, err = readWebRTC(&parsed, d.address)
+		return d, err
 	}
 	if !slices.Contains(media.MediaName.Protos, "SAVP") {
 		d.key = nil
@@ -112,6 +117,7 @@ type session struct {
 	version int
 	media   string // Our last description, from its m= line on.
 	key     []byte
+	browser *browser // In place of a key.
 	local   direction
 	remote  *description // The last one accepted.
 	holding bool
@@ -139,6 +145,10 @@ func (s *session) describe(offer *description) string {
 	if s.key != nil {
 		profile = "RTP/SAVP"
 		attributes += fmt.Sprintf("a=crypto:%s %s inline:%s\r\n", cryptoTag, cryptoSuite, base64.StdEncoding.EncodeToString(s.key))
+	}
+	if s.browser != nil {
+		profile = "UDP/TLS/RTP/SAVPF"
+		attributes += s.browser.attributes(offer != nil)
 	}
 	media := fmt.Sprintf("m=audio %d %s %s\r\n%sa=ptime:20\r\na=%s\r\n", s.address.Port(), profile, formats, attributes, directionNames[s.local])
 	if media != s.media {

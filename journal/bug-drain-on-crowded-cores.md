@@ -1,6 +1,6 @@
 # A drain on crowded cores had long gaps, and once lost a call
 
-**Open.**
+**Fixed:** servers that [stall together are waited for](common-stalls.md). A gap as long as the stall itself remains, in a drain or not.
 
 **Found by** the lab and the audit, at the last release.
 
@@ -33,4 +33,4 @@ The first three pairs stopped the server as its drain was ending and settled for
 In three the lab was 273 to 414 ms late, and the drain had 204 to 269 ms, with three different builds; untouched calls had more each time. In one the lab was 4.4 s late. That run of fcf2955 replaced healthy servers,
 had silences of 14 s, and lost calls. A listener hangs up after 6 to 15 s of silence, which is the likely end of the first run's call too.
 
-**Test.** `TestADrainsMovesOffAFixedAddressAreSpreadOut`. For the lost call: `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.
+**Test.** `TestADrainsMovesOffAFixedAddressAreSpreadOut`. For the lost calls: `test/repro/gray-common-stalls-fence-healthy-servers`, and the tests of `lease/stalls_test.go`.

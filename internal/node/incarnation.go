@@ -217,7 +217,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 			in.node.page.AskReplacement()
 		},
 		Vitals: func() health.Vitals {
-			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected()}
+			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected(), Slack: in.node.page.Slack()}
 		},
 		WasCutOff: in.wasCutOff, Secret: in.node.secret, Office: office{in}, Seal: in.node.sounds.Sealer,
 		Trace: func(id ident.CallID, epoch ident.Epoch, at time.Time, flow sip.Flow, sent bool, message []byte) {

@@ -94,7 +94,7 @@ func (in *incarnation) passesAudio(to *node) bool {
 func (in *incarnation) vitals() health.Vitals {
 	w, n := in.world, in.node
 	noticed := func(began time.Duration) bool { return began != 0 && w.now-began >= noticeTime }
-	vitals := health.Vitals{Vitals: media.Vitals{Late: n.starvedAt != 0, Starved: noticed(n.starvedAt)}}
+	vitals := health.Vitals{Vitals: media.Vitals{Late: n.starvedAt != 0, Starved: noticed(n.starvedAt)}, Slack: in.holder.Slack()}
 	for inc := range in.view.Servers {
 		other := w.incarnations[inc]
 		if other == nil || other == in {

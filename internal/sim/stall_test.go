@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"stayline/internal/cluster/lease"
 )
 
 // Servers write their heartbeats at different times, so in a stall one is the first to ask for its replacement.
@@ -53,4 +55,34 @@ func TestServerThatCannotWriteLeavesNoSilenceUntilItIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMachinesThatStandStillTogetherAndWakeOneByOneReplaceNobody(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		for _, stall := range []time.Duration{time.Second, 2 * time.Second, 500 * time.Millisecond} {
+			w.faults.noteBlow(span{w.now, w.now + 2*stall + recoveryTime}, w.nodes...)
+			for i, n := range w.nodes { // The servers come first, and wake last.
+				w.faults.freeze(stall+stall/time.Duration(i+1), n.threads()...)
+			}
+			s.pause(2*stall + time.Second)
+			s.talk(caller, callee)
+		}
+		s.replaced(0)
+		s.hangUp(caller, callee)
+	})
+}
+
+func TestAServerThatIsStarvedALittleLongerThanTheOthersIsKept(t *testing.T) {
+	across(t, func(s *stage, a, b *end) {
+		for _, in := range s.world.incarnations {
+			in.holder.Starved(in.node.boot(), time.Second)
+		}
+		s.nodeOf(a).starvedAt = s.world.now
+		s.talkFor(lease.MaxSlack, time.Second, a, b)
+		s.replaced(0)
+		s.talkFor(2*noticeTime, time.Second, a, b)
+		s.replaced(1)
+	})
 }

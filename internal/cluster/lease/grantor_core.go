@@ -45,6 +45,10 @@ type GrantorCore struct {
 	// From witnessedFrom to witnessedUntil the grantor has heard, without a break, servers that hold a lease.
 	// A break means that it was frozen or cut off, or that there was no majority; silence proves nothing then.
 	witnessedFrom, witnessedUntil clock.Boot
+	witnessedBefore               time.Duration // The sum of all earlier such times.
+
+	slack    time.Duration // stalls.go
+	anyStood bool
 
 	installAt clock.Boot // When the view's member list counts as installed; zero once that has been said.
 	findings  Findings   // Never changed in place, since statuses share it.
@@ -63,6 +67,8 @@ type grant struct {
 	length         time.Duration // Of the last grant.
 	heardAt        clock.Boot    // When the last renewal came; a surrender is none.
 	heldAt         clock.Boot    // When the last came that said Holding.
+	askingSince    clock.Boot    // Since when every renewal has said Asking; else zero.
+	witnessed      time.Duration // The grantor's time as a witness, at heldAt or when it learnt of the server.
 
 	standbys     cluster.Standbys
 	loans        []loan     // grantor_loans.go
@@ -84,7 +90,7 @@ func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects
 	for _, server := range view.SortedServers() {
 		g := find(known, server.Incarnation)
 		if g == nil {
-			g = &grant{excusedUntil: now.Add(firstStart)}
+			g = &grant{excusedUntil: now.Add(firstStart), witnessed: c.witnessed(now)}
 			if c.view == nil { // An earlier run cannot have known an incarnation that joined after the first view.
 				g.excusedUntil = now.Add(firstRenewal)
 				g.assumed = c.started.Add(longestOf(server))
@@ -104,6 +110,7 @@ func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects
 		}
 	}
 	c.view = view
+	c.weighStalls()
 	return c.Tick(now)
 }
 
@@ -124,7 +131,11 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 		if r.Sent <= g.last.Sent { // Nothing is newer than a surrender.
 			return GrantorEffects{}
 		}
-		if g.hear(now, from, r); r.Version != c.view.Members.Version { // One of the two has yet to see the new members.
+		told := g.last.Stalls
+		if g.hear(now, from, r); r.Stalls != told {
+			c.weighStalls()
+		}
+		if r.Version != c.view.Members.Version { // One of the two has yet to see the new members.
 			g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Lease), g.until.Add(longestExcuse)))
 		}
 		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version && now >= g.lentUntil() {
@@ -135,6 +146,7 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 			}
 			if r.Holding {
 				c.witness(now, r.Base/2)
+				g.witnessed = c.witnessed(now)
 			}
 		}
 	}
@@ -154,6 +166,7 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 	}
 	c.deadline = c.installAt
 	var found Findings
+	wait := c.waitFor(now)
 	for _, g := range c.grants {
 		lapsed := len(found.Lapsed)
 		switch inc := g.server.Incarnation; {
@@ -164,13 +177,13 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 		case g.last.Surrendered:
 			found.Lapsed = append(found.Lapsed, inc)
 		case now >= c.witnessedUntil:
-		case c.reached(now, g.lapsesAt(c.witnessedFrom)):
+		case c.reached(now, max(g.lapsesAt(c.witnessedFrom), c.awaitedUntil(g, wait))):
 			found.Lapsed = append(found.Lapsed, inc)
 		default:
-			if g.last.Asking {
+			if g.last.Asking && c.reached(now, g.askingSince.Add(c.slack)) {
 				found.Asking = append(found.Asking, inc)
 			}
-			if c.reached(now, g.suspectAt(c.witnessedFrom)) {
+			if c.reached(now, max(g.suspectAt(c.witnessedFrom), c.awaitedUntil(g, wait).Add(-g.last.Lease/2))) {
 				found.Silent = append(found.Silent, inc)
 			}
 		}
@@ -207,9 +220,23 @@ func (c *GrantorCore) reached(now, t clock.Boot) bool {
 
 func (c *GrantorCore) witness(now clock.Boot, span time.Duration) {
 	if now > c.witnessedUntil {
-		c.witnessedFrom = now
+		c.witnessedBefore, c.witnessedFrom = c.witnessed(now), now
 	}
 	c.witnessedUntil = max(c.witnessedUntil, now.Add(span))
+}
+
+// witnessed returns for how long in all the grantor has been a sound witness.
+func (c *GrantorCore) witnessed(now clock.Boot) time.Duration {
+	return c.witnessedBefore + min(now, c.witnessedUntil).Sub(c.witnessedFrom)
+}
+
+// awaitedUntil is when the grantor will have witnessed so long a wait for the server. One that is still starting has
+// the slack besides, since it renews only once its own process has got that far.
+func (c *GrantorCore) awaitedUntil(g *grant, wait time.Duration) clock.Boot {
+	if g.heardAt == 0 {
+		return g.excusedUntil.Add(wait + c.slack)
+	}
+	return c.witnessedFrom.Add(g.witnessed + wait - c.witnessedBefore)
 }
 
 func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addressed[Status] {
@@ -229,7 +256,7 @@ func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addre
 		Version:  c.view.Members.Version,
 		Fenced:   c.view.Fenced(r.Incarnation),
 		Findings: c.findings, Unheard: unheard,
-		LoansLeft: c.loansLeft(now), Standbys: c.standbysOf(now, r.Incarnation),
+		LoansLeft: c.loansLeft(now), Standbys: c.standbysOf(now, r.Incarnation), Slack: c.slack,
 	}}
 }
 
@@ -237,6 +264,9 @@ func (g *grant) hear(now clock.Boot, from netip.AddrPort, r Renewal) {
 	g.last, g.from = r, from
 	if !r.Surrendered {
 		g.heardAt = now
+	}
+	if g.askingSince = cmp.Or(g.askingSince, now); !r.Asking {
+		g.askingSince = 0
 	}
 	if r.Holding {
 		g.excusedUntil, g.lackingSince, g.heldAt = 0, 0, now

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -33,7 +34,8 @@ type HolderCore struct {
 
 	self   ident.Incarnation
 	run    Run
-	length length // length.go
+	length length     // length.go
+	stalls stallPeaks // stalls.go
 
 	view     *cluster.View
 	grantors []grantorState // One for each member of the view.
@@ -188,6 +190,9 @@ func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
 }
 
 func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
+	if c.renewAt != 0 {
+		c.stalls.stood.note(now, stallsLast, now.Sub(c.renewAt))
+	}
 	if c.holding() && now >= c.until {
 		c.state = Suspended
 		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspended, Incarnation: c.self, At: c.until, Lasted: c.until.Sub(c.renewed)})
@@ -202,6 +207,9 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 		Incarnation: c.self, HolderRun: c.run, Sent: now, Version: c.view.Members.Version,
 		Base: c.length.base(), Lease: c.Lease(now), Patience: c.Patience,
 		Holding: c.holding(), Asking: c.askedWithin(now, AskFor), StandingIn: c.standingIn(),
+	}
+	if c.view.Level >= level.Two {
+		r.Stalls = c.stalls.at(now)
 	}
 	if !c.deafTo(now, g) {
 		r.GrantorRun = g.last.GrantorRun

@@ -67,6 +67,7 @@ type Renewal struct {
 	Patience time.Duration `cbor:"200,keyasint,omitempty" level:"1"`
 	// StandingIn lists the servers of which it has an address on loan.
 	StandingIn []ident.Incarnation `cbor:"180,keyasint,omitzero" level:"2"`
+	Stalls     Stalls              `cbor:"181,keyasint,omitzero" level:"2"`
 }
 
 // Status goes from a grantor to one holder: in answer to each renewal, and unasked when Findings change.
@@ -86,6 +87,8 @@ type Status struct {
 	LoansLeft []time.Duration `cbor:"180,keyasint,omitzero" level:"2"`
 	// Standbys is the revision of the holder's, as the grantor has them.
 	Standbys store.Revision `cbor:"181,keyasint,omitzero" level:"2"`
+	// Slack is this grantor's part in HolderCore.Slack.
+	Slack time.Duration `cbor:"182,keyasint,omitzero" level:"2"`
 }
 
 // Findings are what one grantor holds against incarnations at one moment. Each list is sorted.

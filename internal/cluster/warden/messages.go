@@ -6,6 +6,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/lease"
@@ -33,6 +34,7 @@ type orders struct {
 	Members  cluster.Members
 	Servers  []cluster.Server
 	Last     ident.Incarnation
+	Level    level.Level
 	Standbys []standbys
 }
 
@@ -44,7 +46,7 @@ type standbys struct {
 
 // ordersFor encodes only what leases depend on, so that other changes of the view cost a child nothing.
 func ordersFor(self ident.Incarnation, view *cluster.View) []byte {
-	o := orders{Self: self, Members: view.Members, Last: view.Last}
+	o := orders{Self: self, Members: view.Members, Last: view.Last, Level: view.Level}
 	for _, s := range view.SortedServers() {
 		o.Servers = append(o.Servers, cluster.Server{Incarnation: s.Incarnation, Name: s.Name, Fenced: s.Fenced, Lease: s.Lease, Heirs: s.Heirs})
 		if recorded, found := view.Standbys[s.Incarnation]; found {
@@ -55,7 +57,7 @@ func ordersFor(self ident.Incarnation, view *cluster.View) []byte {
 }
 
 func (o orders) view() *cluster.View {
-	view := &cluster.View{Members: o.Members, Last: o.Last, Servers: make(map[ident.Incarnation]cluster.Server, len(o.Servers))}
+	view := &cluster.View{Members: o.Members, Last: o.Last, Level: o.Level, Servers: make(map[ident.Incarnation]cluster.Server, len(o.Servers))}
 	for _, s := range o.Servers {
 		view.Servers[s.Incarnation] = s
 	}
@@ -80,6 +82,7 @@ type report struct {
 	Excuses     lease.Datagrams  `cbor:",omitempty"`
 	ShutAt      clock.Boot       `cbor:",omitempty"`
 	Unanswering []ident.NodeName `cbor:",omitempty"`
+	Slack       *time.Duration   `cbor:",omitempty"`
 	Remade      bool             `cbor:",omitempty"`
 
 	// From a grantor.

@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -8,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/clock"
 )
 
 // Page is memory that a node shares with its wardens, one at a time. It lasts as long as the process.
@@ -23,8 +26,11 @@ type shared struct {
 	_      [56]byte
 	pulses atomic.Int64 // Of the server's audio thread.
 	_      [56]byte
+	ticks  atomic.Int64 // Of one of its ordinary goroutines.
+	_      [56]byte
 	rounds atomic.Int64 // Of the warden's loop.
 	length atomic.Int64 // Of the lease that it asks for.
+	slack  atomic.Int64
 	asked  atomic.Bool
 }
 
@@ -53,8 +59,19 @@ func mapShared(fd int) (*shared, error) {
 // Lease returns the length that the server asks for, or zero before its first renewal.
 func (p *Page) Lease() time.Duration { return time.Duration(p.length.Load()) }
 
-// Pulse shows that the server's audio thread runs. Without one for audioPatience, the warden stops renewing.
+// Pulse shows that the server's audio thread runs. Without one for audioPatience and the slack, the warden stops renewing.
 func (p *Page) Pulse() { p.pulses.Add(1) }
+
+// Tick runs on an ordinary goroutine until ctx ends. Its lateness shows the warden that the server is starved.
+func (p *Page) Tick(ctx context.Context) error {
+	for clock.Pause(ctx, tickEvery) {
+		p.ticks.Add(1)
+	}
+	return nil
+}
+
+// Slack is the warden's latest lease.HolderCore.Slack.
+func (p *Page) Slack() time.Duration { return time.Duration(p.slack.Load()) }
 
 // AskReplacement asks that a healthy server fence this one. The request stands for lease.AskFor, so call it again
 // for as long as the trouble lasts. When every server asks, none is reported.

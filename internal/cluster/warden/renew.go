@@ -14,6 +14,8 @@ const (
 	// audioPatience is how long the lease is renewed after the last pulse. A server that is starved for less, on a
 	// machine that works, is better waited for than replaced: its heirs may be as busy.
 	audioPatience = 4 * lease.Cautious
+	// tickEvery is the pace of Page.Tick.
+	tickEvery = 100 * time.Millisecond
 	// A surrender is sent again, in case it is lost.
 	surrenders, surrenderEvery = 3, 2 * time.Millisecond
 )
@@ -25,15 +27,14 @@ type renewer struct {
 	gate   *gate.Extender
 	holder *lease.Holder // Nil until the first orders.
 
-	pulses     int64
-	still      time.Duration // For how long there has been no pulse, with a stall of the whole machine counted once.
-	steppedAt  clock.Boot
-	ranAt      clock.Boot // When the server was last seen not to be stopped.
-	countedAt  clock.Boot
-	extendedAt clock.Boot
-	leaseUntil clock.Boot
-	length     time.Duration
-	failing    bool
+	pulses, ticks counter
+	steppedAt     clock.Boot
+	ranAt         clock.Boot // When the server was last seen not to be stopped.
+	countedAt     clock.Boot
+	extendedAt    clock.Boot
+	leaseUntil    clock.Boot
+	length        time.Duration
+	failing       bool
 }
 
 func renew(p *program) error {
@@ -97,13 +98,32 @@ func (r *renewer) obey(o *orders) (err error) {
 	return nil
 }
 
+// audioRuns also tells the holder when the server is starved.
 func (r *renewer) audioRuns(now clock.Boot) bool {
-	r.still += min(now.Sub(r.steppedAt), 2*r.holder.Interval())
-	if pulses := r.page.pulses.Load(); pulses != r.pulses {
-		r.pulses, r.still = pulses, 0
-	}
+	passed := min(now.Sub(r.steppedAt), 2*r.holder.Interval()) // A stall of the whole machine counts once.
 	r.steppedAt = now
-	return r.still < audioPatience
+	// An audio thread that has yet to run again may hang.
+	r.holder.Starved(now, r.pulses.follow(r.page.pulses.Load(), passed))
+	if r.ticks.follow(r.page.ticks.Load(), passed); r.ticks.count > 0 {
+		r.holder.Starved(now, r.ticks.still-tickEvery)
+	}
+	return r.pulses.still < audioPatience+r.holder.Slack()
+}
+
+// counter follows one of the page's.
+type counter struct {
+	count int64
+	still time.Duration // For how long it has not changed.
+}
+
+// follow returns for how long the count had stood still, if it has now changed.
+func (c *counter) follow(count int64, passed time.Duration) (stood time.Duration) {
+	if count == c.count {
+		c.still += passed
+		return 0
+	}
+	stood, *c = c.still, counter{count: count}
+	return stood
 }
 
 func (r *renewer) step(now clock.Boot) {
@@ -118,6 +138,9 @@ func (r *renewer) step(now clock.Boot) {
 			r.tell(report{Unanswering: names})
 		}
 		r.countedAt = now
+	}
+	if slack := r.holder.Slack(); r.page.slack.Swap(int64(slack)) != int64(slack) {
+		r.tell(report{Slack: new(slack)})
 	}
 	if length := r.holder.Lease(now); length != r.length {
 		r.length = length

@@ -121,6 +121,8 @@ func (w *Warden) heed(r report) {
 		w.config.OnUnanswered(r.Unanswering)
 	case r.Remade:
 		w.config.OnRemade()
+	case r.Slack != nil:
+		w.config.Log.Info("the slack for common stalls has changed", "slack_ms", r.Slack.Milliseconds())
 	case r.Length != nil:
 		leaseLength.Set(r.Length.Lease.Seconds())
 		logLength(w.config.Log, "lease asked for", *r.Length)

@@ -41,6 +41,8 @@ type Vitals struct {
 	media.Vitals
 	// Unconnected lists the servers to or from which no connection can be made.
 	Unconnected []ident.Incarnation
+	// Slack is for part.Env.
+	Slack time.Duration
 }
 
 // LinksConfig is what a Links needs.
@@ -82,12 +84,12 @@ func (l *Links) BlockedSince(inc ident.Incarnation) time.Time {
 
 // Check is called every ProbeEvery.
 func (l *Links) Check() {
-	if !l.Outages.Leased() || !l.View.Live(l.Self) {
+	if !l.Outages.Leased() || !l.View.Live(l.Self) || l.Outages.thawing() {
 		l.blamedSince = l.Now()
 		return
 	}
 	vitals := l.Vitals()
-	l.RoundTrip = 0
+	l.RoundTrip, l.Slack = 0, vitals.Slack
 	for _, quality := range vitals.Links {
 		l.RoundTrip = max(l.RoundTrip, quality.RoundTrip)
 	}
@@ -119,7 +121,7 @@ func (l *Links) Watch() {
 
 // NoteView does not wait for the next Check, since a cut between sites is silence.
 func (l *Links) NoteView() {
-	if l.Outages.Leased() && l.View.Live(l.Self) && len(l.View.Servers[l.Self].Health.Links) > 0 {
+	if l.Outages.Leased() && l.View.Live(l.Self) && len(l.View.Servers[l.Self].Health.Links) > 0 && !l.Outages.thawing() {
 		l.replace()
 	}
 }
@@ -208,7 +210,7 @@ func (l *Links) replace() {
 	if l.verdict.certain {
 		wait = l.Patience.Truncate(ProbeEvery)
 	}
-	if culprits == nil || slices.Contains(culprits, l.Self) || l.late || l.Now().Sub(l.blamedSince) < wait || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
+	if culprits == nil || slices.Contains(culprits, l.Self) || l.late || l.Now().Sub(l.blamedSince) < wait+l.Slack || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
 		return
 	}
 	var fences []cluster.Server

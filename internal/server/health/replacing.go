@@ -75,7 +75,7 @@ func (r *Reach) heedRequesters(hasTarget bool) bool {
 // replace believes a silence only where ends are known to answer probes. A few ends may have gone away by
 // themselves, so their server is only drained, which costs a healthy one nothing.
 func (r *Reach) replace() {
-	if r.Now().Sub(r.doubtedAt) < sharedDoubt {
+	if r.Now().Sub(r.doubtedAt) < sharedDoubt || r.Now().Sub(r.askedSince) < r.Slack {
 		return
 	}
 	for _, server := range r.requesters {

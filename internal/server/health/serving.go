@@ -222,7 +222,7 @@ func (s *Serving) check(address cluster.Address) error {
 	} else if s.Plan.Relief(address) == 0 { // The others may share the fault, and so recover from it together.
 		t.failedAt = time.Time{}
 		return fault
-	} else if s.Now().Sub(t.failedAt) < giveUpAfter {
+	} else if s.Now().Sub(t.failedAt) < giveUpAfter+s.Slack {
 		return fault
 	}
 	if heir := s.Plan.Relief(address); heir != 0 {
@@ -243,7 +243,7 @@ func (s *Serving) listen(address cluster.Address, t *tenure) {
 	switch length = min(length, s.Now().Sub(t.drawnAt)); {
 	case length < deafTime && t.heard && s.Now().Sub(t.drawnAt) > proofSpan:
 		t.refusals = 0
-	case ends < deafEnds || length < deafTime || s.ReachJudges(length):
+	case ends < deafEnds || length < deafTime+s.Slack || s.ReachJudges(length):
 	case t.refusals < silentTries && !address.Fixed:
 		s.NoteFailure(address.IP, errDeaf)
 	default:
@@ -262,11 +262,11 @@ func (s *Serving) overdue(address cluster.Address, t *tenure) error {
 	case t.drawnAt.IsZero():
 		// Every hook may be as slow, so the next server waits for its own. So does one whose giver passes the audio on.
 		orphaned := !address.Planned && address.Epoch > 1 || address.Giver != 0 && !s.View.Live(address.Giver)
-		if orphaned && address.Refusals == 0 && s.Now().Sub(t.since) > max(s.Move.Longest+drawTime, 2*s.slowestDraw) {
+		if orphaned && address.Refusals == 0 && s.Now().Sub(t.since) > max(s.Move.Longest+drawTime, 2*s.slowestDraw)+s.Slack {
 			return errSlow
 		}
 	case s.Unproven(address.IP) && !t.drawnInvite.IsZero() && t.refusals < silentTries:
-		if min(s.Now().Sub(t.drawnAt), s.Now().Sub(t.invitedAt)) > s.Move.Usual+answerTime && s.Now().Sub(t.drawnInvite) > unfitAfter {
+		if min(s.Now().Sub(t.drawnAt), s.Now().Sub(t.invitedAt)) > s.Move.Usual+answerTime+s.Slack && s.Now().Sub(t.drawnInvite) > unfitAfter {
 			return errSilent
 		}
 	}

@@ -157,3 +157,14 @@ func TestTheTimeInWhichAHookFailedGivesTheNextNoLonger(t *testing.T) {
 		t.Error("it keeps a lost server's address while its hook hangs")
 	}
 }
+
+func TestAnAddressIsKeptForTheSlackWhileManyServersAreStarved(t *testing.T) {
+	const slack = 4 * time.Second
+	clock, refusals := serving(cluster.Address{}, ServingConfig{Service: denied{}}, func(e *part.Env) { e.Slack = slack })
+	if clock.Advance(slack); len(*refusals) > 0 {
+		t.Error("it gave the address up within the slack")
+	}
+	if clock.Advance(2 * giveUpAfter); len(*refusals) == 0 {
+		t.Error("it keeps the address")
+	}
+}

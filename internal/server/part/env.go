@@ -22,6 +22,8 @@ type Env struct {
 	Lease time.Duration
 	// RoundTrip is the longest that is measured to any other server.
 	RoundTrip time.Duration
+	// Slack is how much longer than usual a fault must last before any work is moved for it, because many servers have stalled.
+	Slack time.Duration
 
 	Loop     loop.Loop
 	Rand     *rand.Rand

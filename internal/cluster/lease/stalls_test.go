@@ -1,0 +1,105 @@
+package lease
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
+)
+
+func newStallingBench(t *testing.T) *bench {
+	b := newBench(t, 8, 5, Default)
+	b.change(func(v *cluster.View) { v.Level = level.Two })
+	b.run(step)
+	return b
+}
+
+// stallAll stops and wakes the machines in any order, each within the given time of the stall's two ends.
+func (b *bench) stallAll(r *rand.Rand, stall, onset, waking time.Duration) {
+	turn := func(frozen bool, within time.Duration) {
+		for _, i := range r.Perm(len(b.machines)) {
+			b.freeze(frozen, i)
+			b.run(within / time.Duration(len(b.machines)))
+		}
+	}
+	turn(true, onset)
+	b.run(stall - onset - waking)
+	turn(false, waking)
+}
+
+func TestMachinesThatStallTogetherAndWakeOneByOneAreNotFenced(t *testing.T) {
+	for seed := range uint64(10) {
+		r, b := rand.New(rand.NewPCG(seed, 0)), newStallingBench(t)
+		// Nothing can foresee the first stall, so only later ones begin one by one.
+		for onset := time.Duration(0); onset < time.Second; onset += 300 * time.Millisecond {
+			stall := 2*time.Second + time.Duration(r.Int64N(int64(3*time.Second)))
+			b.stallAll(r, stall, onset, stall/2)
+			b.run(time.Duration(r.Int64N(int64(2 * time.Second))))
+		}
+		if b.expectServing(); b.machines[0].holder.Slack() != Max {
+			t.Errorf("a slack of %v", b.machines[0].holder.Slack())
+		}
+	}
+}
+
+func TestAServerThatDiesAmidCommonStallsIsStillReplaced(t *testing.T) {
+	r, b := rand.New(rand.NewPCG(1, 0)), newStallingBench(t)
+	b.stallAll(r, time.Minute, 0, 0)
+	b.run(time.Second)
+	b.freeze(true, 7)
+	for range 6 { // The wait does not begin anew with each stall.
+		b.run(Max / 6)
+		b.freeze(true, 0, 1, 2, 3, 4, 5, 6)
+		b.run(2 * stallStep)
+		b.freeze(false, 0, 1, 2, 3, 4, 5, 6)
+	}
+	b.expectQuiet(Longest(Default)+2*overhead, 0, 7)
+
+	b.run(stallsLast)
+	b.freeze(true, 6)
+	b.expectQuiet(Cautious+overhead, 0, 6)
+}
+
+func TestTheStallsOfAFewPutOffNoReport(t *testing.T) {
+	b := newStallingBench(t)
+	b.storeHangs = true
+	b.freeze(true, 5, 6)
+	b.run(2 * time.Second)
+	b.freeze(false, 5, 6)
+	b.machines[5].holder.Starved(b.now, time.Second)
+	b.machines[6].holder.Starved(b.now, time.Second)
+	b.run(time.Second)
+	b.storeHangs = false
+	if slack := b.machines[5].holder.Slack(); slack != 0 {
+		t.Errorf("a slack of %v", slack)
+	}
+	b.freeze(true, 7)
+	b.expectQuiet(Default+overhead, 0, 7)
+}
+
+func TestCommonStarvationPutsOffARequestButNotTheReportOfALostMachine(t *testing.T) {
+	const starved = 3 * stallStep
+	b := newStallingBench(t)
+	for _, m := range b.machines[:3] {
+		m.holder.Starved(b.now, starved)
+	}
+	b.run(Default)
+	b.freeze(true, 7)
+	b.expectQuiet(Default+overhead, 0, 7)
+	ask := func(d time.Duration) {
+		for end := b.now.Add(d); b.now < end; b.run(stallStep) {
+			b.machines[6].holder.AskReplacement(b.now)
+		}
+	}
+	if ask(starvesFactor*starved - stallStep); !b.view.Live(7) || b.machines[6].holder.Slack() != starvesFactor*starved {
+		t.Fatalf("live %t, with a slack of %v", b.view.Live(7), b.machines[6].holder.Slack())
+	}
+	if ask(2 * stallStep); b.view.Live(7) {
+		t.Error("a server that goes on asking is not replaced")
+	}
+	if b.run(stallsLast); b.machines[0].holder.Slack() != 0 {
+		t.Error("the slack outlasts the starvation")
+	}
+}

@@ -23,7 +23,7 @@ func (s *step) occupy(l *leg.Leg, tenant, agent string) {
 // wrapUp is for a leg that leaves.
 func (s *step) wrapUp(l *leg.Leg) {
 	if wrap := l.Place.Wrap; wrap != nil {
-		s.owe(notes.Txn{Put: []notes.Note{{Key: notes.RestKey(wrap.Agent), Value: notes.RestFor(s.Now, wrap.For).Value()}}})
+		s.out.Notes = append(s.out.Notes, notes.Txn{Put: []notes.Note{{Key: notes.RestKey(wrap.Agent), Value: notes.RestFor(s.Now, wrap.For).Value()}}})
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 	"stayline/internal/call/supervisor"
 	"stayline/internal/call/transfer"
 	"stayline/internal/cluster"
-	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/records"
 	"stayline/internal/sip/txn"
@@ -59,9 +58,6 @@ type call struct {
 	Orders    order.Log `cbor:"81,keyasint,omitempty" level:"2"`
 	Recorders recorders `cbor:"82,keyasint,omitempty" level:"2"`
 
-	// Owed is what the next save is to write to the notes, and Paid counts such writes.
-	Owed *notes.Txn `cbor:"120,keyasint,omitempty" level:"2"`
-	Paid uint32     `cbor:"121,keyasint,omitempty" level:"2"`
 	// Unlisted counts the legs that have no line in the record.
 	Unlisted LegID `cbor:"122,keyasint,omitempty" level:"2"`
 	// StandIn is the caller of a call that the cluster has begun, until somebody answers. It is no end, and not among Legs.

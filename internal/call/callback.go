@@ -48,7 +48,7 @@ func (s *step) replaceStandIn(winner *leg.Leg) {
 func (s *step) callbackTaken(agent *leg.Leg) {
 	last := s.Script
 	joined := last.Program.Callback.Hint.Ticket.Joined()
-	s.owe(last.Program.Callback.Answered())
+	s.out.Notes = append(s.out.Notes, last.Program.Callback.Answered())
 	s.Record.Queues = append(s.Record.Queues, records.Visit{
 		Tenant: last.Target.Tenant, Queue: last.Target.Name, JoinedAt: joined, WaitMS: s.Now.Sub(joined).Milliseconds(), Outcome: records.CalledBack,
 	})

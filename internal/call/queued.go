@@ -105,7 +105,7 @@ func (s *step) agentAnswered(winner *leg.Leg) (agent string) {
 	q, _ := s.Directory.Queue(p.Target.Tenant, p.Target.Name)
 	winner.Place.Wrap = &leg.Wrap{Agent: notes.TenantOf(s.Directory, p.Target.Tenant).Agent(agent), For: time.Duration(q.WrapSeconds) * time.Second}
 	if caller := p.Program.Caller; caller != nil {
-		s.owe(caller.Answered(s.Now))
+		s.out.Notes = append(s.out.Notes, caller.Answered(s.Now))
 	}
 	return agent
 }

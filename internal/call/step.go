@@ -204,7 +204,6 @@ func (s *step) settleBills() {
 }
 
 func (s *step) effects() Effects {
-	s.payOwed()
 	s.release()
 	out, saving := s.out, s.Saving()
 	if saving == leg.SaveFirst {

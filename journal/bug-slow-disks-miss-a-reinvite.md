@@ -24,4 +24,6 @@ It also seemed that each re-INVITE waits for a save of its own. An heir's first 
 **The opposite fault** showed in two of the first five lab runs with the fix: a phone that was local to the heir got a re-INVITE. Its probe had waited 4.3 s for a save, and so seemed unanswered as it left.
 Such a probe now has its time from when it leaves (`TestLocalPhoneHasItsTimeToAnswerAProbeThatWaitedForASave`).
 
+**In the lab.** Eight runs of the scenario with the fix missed no re-INVITE. Three runs of the old build on the same day missed none either, so the proof is the simulation.
+
 **Tests.** `TestAReinviteThatMissesTheHeirsFirstStepWaitsForNoSave` and `TestAStepWaitsForItsOwnSaveAlone`, and `stayline lab run scenarios/slow-disks.yaml`, by `missing_reinvites`.

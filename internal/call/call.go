@@ -136,7 +136,7 @@ func (c *call) peer(l *leg.Leg) *leg.Leg { return c.Pair.Other(l, c.Legs) }
 // far returns what l hears.
 func (c *call) far(l *leg.Leg) leg.Far {
 	if peer := c.peer(l); peer != nil {
-		return peer.AsFar()
+		return l.Sees(peer)
 	}
 	return c.Script.far(l)
 }

@@ -40,6 +40,9 @@ type dialler struct {
 	// Since is when the hunt began.
 	Since time.Time `cbor:"8,keyasint,omitzero"`
 
+	// WithOpus says that a phone has refused the caller's codecs.
+	WithOpus bool `cbor:"150,keyasint,omitempty" level:"2"`
+
 	// rang says that a callee has sent 180, which a later 183 does not take back (RFC 3960 §3.2).
 	rang bool
 	// hasRefusal says that a callee has refused, which the caller is to learn if nobody else answers.
@@ -191,7 +194,7 @@ func (d *dialler) prepareInvites(s *step) {
 		if l.State != leg.Preparing || unready(l) {
 			continue
 		}
-		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops}
+		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops, WithOpus: d.WithOpus && l.IsPhone()}
 		if d.branchOf(l).Target.Emergency {
 			out.Location = d.Location.at(l, "").Document
 		}
@@ -295,6 +298,9 @@ func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	b := d.branchOf(l)
 	l.Place.Refusal, d.hasRefusal = res.StatusCode, true
+	if routing.FromStatus(res.StatusCode) == routing.Incompatible && d.offerOpus(s, l) {
+		return
+	}
 	if contacts := sip.Contacts(&res.MessageData); res.IsRedirection() && (l.IsPhone() || l.Party.Feature) && !b.Grouped && len(contacts) > 0 {
 		// Only the user counts, so that a phone's forward is routed and barred like its own calls.
 		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")

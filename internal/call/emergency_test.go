@@ -142,8 +142,8 @@ func TestTransferToAnEmergencyNumberLiftsTheLimitsOnlyWhileItStands(t *testing.T
 			scripted(t, func(w *world) {
 				w.provision(func(f *directory.File) { f.Tenants[0].MaxCallSeconds = 30 })
 				caller, desk, carrier := w.phone("100"), w.phone("101"), w.carrier("first")
-				if caller.Codecs = []string{pcmu}; !made {
-					carrier.Codecs = []string{pcma}
+				if caller.Codecs = []string{pcmu}; !made { // No mixer converts G.729.
+					caller.Codecs, desk.Codecs, carrier.Codecs = []string{"18 G729/8000"}, []string{"18 G729/8000"}, []string{pcma}
 				}
 				a, b := w.connect(caller, "101", desk)
 				b.Transfer("911")

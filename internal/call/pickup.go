@@ -178,7 +178,7 @@ func (p *pickup) join(own, ringing *step) {
 		return
 	}
 	waiting := ringing.waiting()
-	if !pairing.MayShareCodec(waiting, picker) {
+	if !pairing.MayShareCodec(waiting, picker) && !ringing.convert(waiting, picker) {
 		if p.help != "" {
 			own.Emergency, own.Record.To, own.Record.Direction = true, p.help, "outbound"
 		}

@@ -98,9 +98,9 @@ func (w *world) turnedAway(c *calltest.Call, cause string) {
 	expect(w, "the cause", w.recordOf(c).Cause, cause)
 }
 
-func (w *world) listenIn(from *end, agent string) *calltest.Call {
+func (w *world) listenIn(from *end) *calltest.Call {
 	w.t.Helper()
-	c := from.Dial("*33" + agent)
+	c := from.Dial("*33100")
 	w.told(c, "listening")
 	return c
 }
@@ -139,7 +139,7 @@ var rooms = map[string]func(*world){
 	"a supervisor listens, joins and whispers": func(w *world) {
 		w.withRooms()
 		customer, agent := w.connect(w.carrier("second"), reception, w.phone("100"))
-		boss := w.listenIn(w.phone("103"), "100")
+		boss := w.listenIn(w.phone("103"))
 		w.steadily("both to be heard", func() bool { return w.mayHear(boss, customer) && w.mayHear(boss, agent) })
 		expect(w, "that a listener is heard", w.mayHear(agent, boss) || w.mayHear(customer, boss), false)
 		w.command(boss, "6", "joined_call")
@@ -245,10 +245,10 @@ func TestSupervisingNeedsPermissionAllAlong(t *testing.T) {
 		agent.Transfer("*33100")
 		w.notified(agent, "404")
 
-		trainee := w.listenIn(w.phone("102"), "100")
+		trainee := w.listenIn(w.phone("102"))
 		w.command(trainee, "6", "listening")
 		expect(w, "that a listener is heard", w.mayHear(agent, trainee), false)
-		c := w.listenIn(boss, "100")
+		c := w.listenIn(boss)
 		w.withRooms(func(t *directory.Tenant) { t.Phones[3].Supervisor = nil })
 		w.turnedAway(c, "barred")
 
@@ -273,7 +273,7 @@ func TestASupervisorHearsOnlyTheAgentsPresentCall(t *testing.T) {
 			w.holds(held, waiting)
 		}
 		customer, agent := w.connect(w.carrier("second"), reception, desk)
-		c := w.listenIn(boss, "100")
+		c := w.listenIn(boss)
 		expect(w, "that the customer is heard", w.mayHear(c, customer), true)
 		agent.Hold(true)
 		w.holds(agent, customer)

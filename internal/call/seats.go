@@ -9,16 +9,26 @@ import (
 	"stayline/internal/media"
 )
 
-// seat gives an end its place at a mixer, if it is in a room, supervises or is supervised.
+// seat gives an end its place at a mixer, if it is in a room, supervises or is supervised, or needs its audio converted.
 func (c *call) seat(l *leg.Leg, spec *media.Spec) {
-	switch {
-	case l.State != leg.Up:
-	case c.Script.has(l):
+	if c.Script.has(l) && l.State == leg.Up {
 		spec.Mix = cmp.Or(c.Script.Program.Party.Mix(), c.Script.Program.Supervisor.Mix())
-	case c.Watch != nil && c.peer(l) != nil:
-		if spec.Codecs, spec.Mix = l.PlayerCodecs(), c.Watch.Seat(l.ID); spec.Music.On {
-			spec.Mix.Speaks = 0 // Whoever is on hold expects that nobody hears them.
-		}
+	}
+	if c.Watch == nil && l.Audio.Conversion == nil || c.peer(l) == nil {
+		return
+	}
+	if c.Watch != nil {
+		spec.Mix = c.Watch.Seat(l.ID)
+	}
+	if peer := c.peer(l); l.Converted(peer) {
+		spec.Mix = cmp.Or(spec.Mix, *l.Audio.Conversion)
+		spec.Mix.Speaks, spec.Mix.Hears, spec.Mix.Peer = media.Floor, spec.Mix.Hears|media.Floor, peer.PlayerCodecs()
+	}
+	if spec.Mix.Seated() {
+		spec.Codecs = l.PlayerCodecs()
+	}
+	if spec.Music.On {
+		spec.Mix.Speaks = 0 // Whoever is on hold expects that nobody hears them.
 	}
 }
 

@@ -158,6 +158,7 @@ func (s *step) settle() Effects {
 	s.Hunt.settle(s)
 	s.eachLeg(leg.Side.SettleAnchor)
 	s.Hunt.prepareInvites(s)
+	s.settleConversion()
 	s.eachLeg(leg.Side.SettleAnswer)
 	s.Recorders.settle(s) // It may want other codecs.
 	s.eachLeg(leg.Side.SettleSession)

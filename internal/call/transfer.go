@@ -161,7 +161,7 @@ func (s transfers) connectTarget() {
 	if target == nil || target.Ack.Overdue || s.inDoubt(s.Now) {
 		return
 	}
-	switch transferee := s.leg(s.Transfer.For); pairing.MatchCodecs(transferee, target, s.Now, s.Now.Add(JoinTime)) {
+	switch transferee := s.leg(s.Transfer.For); s.matchCodecs(transferee, target) {
 	case pairing.Matched:
 		s.made(target)
 		s.connect(transferee, target)
@@ -272,7 +272,7 @@ func (s transfers) join(o transfers) {
 	}
 	target := o.peer(replaced)
 	if o.Hunt == nil && o.Script == nil { // Both calls stay as they are until audio can pass.
-		switch pairing.MatchCodecs(s.leg(t.For), target, s.Now, s.Now.Add(JoinTime)) {
+		switch s.matchCodecs(s.leg(t.For), target) {
 		case pairing.Matching:
 			t.Other = o.Record.ID
 			t.PutOffJoin(s.Now)

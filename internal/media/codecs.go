@@ -25,6 +25,14 @@ const (
 	Opus
 )
 
+// ClockRate is that of the codec's RTP timestamps.
+func (c Codec) ClockRate() uint32 {
+	if c == Opus {
+		return 48_000 // RFC 7587 // The payload types of G.7114.1.
+	}
+	return SampleRate
+}
+
 // The payload types of G.711 (RFC 3551 §6).
 const (
 	TypePCMU = 0

@@ -46,6 +46,7 @@ type speaker struct {
 	*End
 	number int
 	spoken uint32
+	silent bool
 	cipher *srtp.Context
 }
 
@@ -54,6 +55,7 @@ type listener struct {
 	from    netip.AddrPort
 	cipher  *srtp.Context
 	last    uint32
+	chair   *int
 }
 
 func newCipher(key string) (*srtp.Context, error) {
@@ -85,11 +87,11 @@ func newPhones(r *Run) (*phones, error) {
 	var addresses []netip.Addr
 	for i := range r.Ends {
 		e, peer := &r.Ends[i], &r.Ends[i^1]
-		at, l, key := peer.At, &listener{speaker: i, from: peer.Anchor}, peer.ListenKey
+		at, l, key := peer.At, &listener{speaker: i, from: peer.Anchor, chair: peer.Chair}, peer.ListenKey
 		if r.contender == nil {
-			at, l.from, key = e.Anchor, e.At, e.SpeakKey
+			at, l.from, key, l.chair = e.Anchor, e.At, e.SpeakKey, nil
 		}
-		s := &speaker{End: e, number: i}
+		s := &speaker{End: e, number: i, silent: r.contender != nil && e.Chair != nil && *e.Chair != i}
 		var speakErr, listenErr error
 		s.cipher, speakErr = newCipher(e.SpeakKey)
 		l.cipher, listenErr = newCipher(key)
@@ -208,6 +210,9 @@ func (s *speaker) next(b []byte, frame int, now int64) []byte {
 	s.spoken++
 	b = binary.BigEndian.AppendUint16(append(b, 0x80, s.payloadType), uint16(s.sequence+s.spoken))
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(frame)*160), s.ssrc)
+	if s.silent {
+		return append(b, silence...)
+	}
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(s.number)), s.spoken)
 	return append(binary.BigEndian.AppendUint64(b, uint64(now)), filler[:s.payloadSize-stampSize]...)
 }
@@ -242,6 +247,13 @@ func (p *phones) check(packet engine.Packet, header *rtp.Header) (sent int64, ok
 		return 0, false
 	}
 	payload := data[headerSize:]
+	if l.chair != nil {
+		whole, ok := checkMix(payload, l.speaker^1, *l.chair)
+		if whole {
+			sent = packet.Arrived
+		}
+		return sent, ok
+	}
 	number := binary.BigEndian.Uint32(payload[4:])
 	ok = binary.BigEndian.Uint32(payload) == uint32(l.speaker) && number != l.last && bytes.HasPrefix(filler, payload[stampSize:])
 	l.last = number

@@ -43,6 +43,7 @@ type options struct {
 	length          time.Duration
 	cores           int
 	threads         int
+	room            int
 }
 
 // Main is a command that measures the contenders in turn, round after round.
@@ -92,6 +93,7 @@ func parseOptions(all []Contender) *options {
 	flag.IntVar(&o.threads, "rtpengine-threads", 0, "rtpengine's num-threads (default 4, or one for each 500 calls)")
 	flag.IntVar(&o.servers, "servers", 1, "Stayline servers")
 	flag.Float64Var(&o.across, "across", 0, "share of calls whose ends are anchored on different servers")
+	flag.IntVar(&o.room, "room", 0, "seat the ends in rooms of this size, two for each call; the delay is then not measured")
 	flag.Parse()
 	if slices.Max(o.calls) > maxCalls || o.servers > maxServers {
 		fmt.Fprintf(os.Stderr, "the rig has ports for %d calls and addresses for %d servers\n", maxCalls, maxServers)
@@ -112,7 +114,7 @@ func (o *options) measureAll() error {
 	for _, calls := range o.calls {
 		for _, srtp := range o.srtp {
 			for range o.rounds {
-				load := workload{calls: calls, srtp: srtp, servers: o.servers, across: o.across, seed: rand.Uint64()}
+				load := workload{calls: calls, srtp: srtp, room: o.room, servers: o.servers, across: o.across, seed: rand.Uint64()}
 				direct, err := o.measure(nil, load, cores)
 				if err != nil {
 					return fmt.Errorf("without a relay: %w", err)

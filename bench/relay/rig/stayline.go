@@ -127,6 +127,7 @@ func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 			if e.SpeakKey != "" {
 				spec.SRTP = media.SRTP{Suite: Suite, RemoteKey: e.SpeakKey, LocalKey: e.ListenKey}
 			}
+			job.seat(e, &spec)
 			err = r.Install(spec)
 		}
 		if job.Servers == 1 {

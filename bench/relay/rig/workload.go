@@ -22,6 +22,8 @@ type End struct {
 	// Anchor is where it sends. ListenKey is the SDES key of what it gets; a relay may replace either.
 	Anchor              netip.AddrPort
 	SpeakKey, ListenKey string // Empty for plain RTP.
+	// Chair is the first end of its room, if it is in one.
+	Chair *int
 
 	ssrc, sequence uint32
 	phase          time.Duration // Within the period.
@@ -33,6 +35,7 @@ type End struct {
 
 type workload struct {
 	calls, servers int
+	room           int
 	srtp           bool
 	across         float64
 	seed           uint64
@@ -84,5 +87,6 @@ func (w workload) ends() []End {
 			ends = append(ends, e)
 		}
 	}
+	w.seat(ends)
 	return ends
 }

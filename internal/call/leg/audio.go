@@ -41,6 +41,9 @@ type Audio struct {
 	Destination Destination `cbor:"141,keyasint,omitzero" level:"1"`
 	DTLS        DTLS        `cbor:"142,keyasint,omitzero" level:"2"`
 
+	// Conversion is the mix that it shares with a peer whose codec it lacks.
+	Conversion *media.Mix `cbor:"150,keyasint,omitempty" level:"2"`
+
 	allocateAt time.Time // When to ask for an anchor again.
 	former     former
 }

@@ -78,6 +78,8 @@ type Outgoing struct {
 	Early early `cbor:"40,keyasint,omitzero"`
 	// AskOnly says that its copies must not make the end ring, unless it does already. If no end does, the call is over.
 	AskOnly bool `cbor:"42,keyasint,omitempty" level:"2"`
+	// WithOpus has Prepare offer that too.
+	WithOpus bool `cbor:"-"`
 	// Unheard is set by an heir. A 200 of that time may have died with the owner, after waiting behind a slow save.
 	Unheard liveness.Outage `cbor:"-"`
 	// quiet counts the calls of CountQuiet since the end's last sign of life.
@@ -118,7 +120,7 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 		codecs = decodableFirst(codecs)
 	}
 	if len(codecs) > 0 {
-		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)
+		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), o.widen(s, codecs), waiting.Session.Remote.Ptime)
 		o.Version = s.Session.Number(&o.Offer, s.Rand)
 	} else {
 		s.CallID += noOffer

@@ -8,7 +8,7 @@ import (
 )
 
 // PlayerOffer is what an end that has none of the player's codecs is asked to take.
-var PlayerOffer = sdp.Codecs{sdp.PCMU, sdp.PCMA, {Type: 96, Name: "opus/48000/2"}, {Type: 101}}
+var PlayerOffer = sdp.Codecs{sdp.PCMU, sdp.PCMA, sdp.Opus, {Type: 101}}
 
 // Playable returns those of the codecs in which the cluster is to play and record, with DTMF, or nil if it has none.
 // G.711 comes before Opus, since whoever the end is put through to will have it.

@@ -1,14 +1,12 @@
 package room
 
 import (
-	"net/netip"
 	"strconv"
 	"strings"
 	"time"
 
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
-	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/media/spoken"
@@ -65,7 +63,7 @@ func (p *Party) takeSeat(w script.World) notes.Condition {
 func (p *Party) open(w script.World) []script.Verb {
 	room := p.room(w)
 	id := media.NewMixID(string(room), string(w.Call), strconv.FormatInt(w.Now.UnixNano(), 10))
-	if p.Stage, p.Meeting = opening, (Meeting{Mix: id, At: place(w.View, id, w.Line.Anchor)}); !p.Meeting.At.IsValid() {
+	if p.Stage, p.Meeting = opening, (Meeting{Mix: id, At: id.Place(w.View, w.Line.Anchor)}); !p.Meeting.At.IsValid() {
 		return leave(spoken.Failure, routing.Overloaded)
 	}
 	return []script.Verb{script.Commit(room.Put(p.Meeting, room.fewerThan(1), p.takeSeat(w)))}
@@ -79,7 +77,7 @@ func (p *Party) join(w script.World, settings directory.Room, page notes.Page) [
 		return leave(spoken.Failure, routing.Unavailable)
 	case meeting.Locked && !p.Moderator:
 		return leave(spoken.RoomLocked, Locked)
-	case holderOf(w.View, mix.Address(w.View)).MixersFull:
+	case mix.Server(w.View).MixersFull:
 		return leave(spoken.Failure, routing.Overloaded)
 	}
 	p.Stage, p.Meeting = joining, meeting
@@ -95,22 +93,4 @@ func (p *Party) welcome(w script.World, settings directory.Room) []script.Verb {
 		return p.sit(spoken.RoomFirst)
 	}
 	return p.sit(spoken.RoomJoined)
-}
-
-func holderOf(view *cluster.View, ip netip.Addr) cluster.Server {
-	return view.Servers[view.Addresses[ip].Holder]
-}
-
-// place chooses where a new meeting is mixed: at its first party's address, else in that site, else anywhere.
-// It returns no address if every server's mixers are full.
-func place(view *cluster.View, id media.MixID, near netip.Addr) netip.Addr {
-	suits := func(ip netip.Addr) bool { return view.Reachable(ip) && !holderOf(view, ip).MixersFull }
-	if suits(near) {
-		return near
-	}
-	site := holderOf(view, near).Place.Site
-	if ip := id.Draw(view, func(ip netip.Addr) bool { return suits(ip) && holderOf(view, ip).Place.Site == site }); ip.IsValid() {
-		return ip
-	}
-	return id.Draw(view, suits)
 }

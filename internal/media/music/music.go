@@ -67,16 +67,21 @@ func (p *Player) Next(buffer []byte, frame int64, payloadType uint8) packet.RTP 
 
 // Carry is Next for a payload in the codec that the end is played, such as a prompt's. It returns nil without one.
 func (p *Player) Carry(buffer []byte, frame int64, codecs *media.Codecs, payload []byte) packet.RTP {
-	const opusRate = 48_000 // RFC 7587 §4.1.
 	switch {
 	case payload == nil:
 		return nil
 	case codecs.Play == media.Opus:
-		return append(p.header(buffer, frame, codecs.Opus, opusRate), payload...)
+		return append(p.header(buffer, frame, codecs.Opus, media.Opus.ClockRate()), payload...)
 	case codecs.Play == media.PCMA:
 		return append(p.header(buffer, frame, media.TypePCMA, rate), payload...)
 	}
 	return append(p.header(buffer, frame, media.TypePCMU, rate), payload...)
+}
+
+// Key writes the header of a packet of the key that was pressed at a frame (RFC 4733 func (p *Player) header2.5.1.2).
+func (p *Player) Key(buffer []byte, frame int64, codecs *media.Codecs, first bool) packet.RTP {
+	p.begins = first
+	return p.header(buffer, frame, codecs.Keypad[0], codecs.Play.ClockRate())
 }
 
 func (p *Player) header(buffer []byte, frame int64, payloadType uint8, clockRate uint32) packet.RTP {

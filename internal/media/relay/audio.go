@@ -100,8 +100,13 @@ func (a *anchor) outdates(e *link.Entry) bool {
 
 // deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.
 func (a *anchor) deliver(e *link.Entry, w *worker) bool {
+	if a.seat != nil {
+		if ready, taken := a.deliverBesideMix(e.Data, w); taken {
+			return ready
+		}
+	}
 	switch kind := packet.Classify(e.Data); {
-	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.prompting() || a.ringing.insists(w.now) || a.hearsInMix(e.Data, w.now)):
+	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.prompting() || a.ringing.insists(w.now)):
 		return false
 	case kind == packet.IsRTP && !a.order.admits(e.Data, w.now):
 		stale.Inc()
@@ -125,7 +130,7 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	}
 	if kind == packet.IsRTCP {
 		a.roundTrips.Sent(data, w.now)
-	} else if a.conversation != nil {
+	} else if a.conversation != nil && (peer != fromMusic || !a.mayHearWhispers()) {
 		a.conversation.Heard(data)
 	}
 	if a.srtp != nil {

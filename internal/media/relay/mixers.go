@@ -32,19 +32,20 @@ type mixThread struct {
 	*mixer.Mixer
 	awake atomic.Bool
 	wake  chan struct{}
+
+	mu          sync.Mutex
+	handedUntil map[netip.Addr]time.Duration
 }
 
 func newMixers() mixers {
 	all := make(mixers, min(maxThreads, max(1, priority.Cores/2)))
 	for i := range all {
-		all[i] = &mixThread{Mixer: mixer.New(), wake: make(chan struct{}, 1)}
+		all[i] = &mixThread{Mixer: mixer.New(), wake: make(chan struct{}, 1), handedUntil: map[netip.Addr]time.Duration{}}
 	}
 	return all
 }
 
-// hear takes a Voice. Its mix's id, with which it begins, chooses the thread.
-func (m mixers) hear(e *link.Entry) {
-	t := m[int(e.Data[0])%len(m)]
+func (t *mixThread) hear(e *link.Entry) {
 	if t.Hear(e.From, e.To.Addr(), e.Data); !t.awake.Load() {
 		select {
 		case t.wake <- struct{}{}:
@@ -82,7 +83,8 @@ func (t *mixThread) mix(ctx context.Context, w *worker) {
 	defer t.awake.Store(false)
 	defer priority.AddProcessors(1)()
 	defer w.escort.Leave()
-	start, first, send := w.relay.now(), rand.Uint32(), w.sendMixed
+	start, first := w.relay.now(), rand.Uint32()
+	send := func(from netip.Addr, to netip.AddrPort, f *mixer.Frame) { t.send(w, from, to, f) }
 	for next := time.Duration(0); ctx.Err() == nil && (next == 0 || t.Load() > 0); {
 		w.escort.Follow()
 		w.begin()
@@ -101,24 +103,47 @@ func (t *mixThread) mix(ctx context.Context, w *worker) {
 	}
 }
 
-// sendMixed sends only for an address that this server relays now, so that a mix has one mixer as an address has one holder.
-func (w *worker) sendMixed(from netip.Addr, to netip.AddrPort, f *mixer.Frame) {
-	if p := w.routes.place(from); p != nil && p.held && w.mayRelay(p) {
+// send sends only for an address that this server relays now, or has just been handed. So a mix has one mixer as an address has one holder.
+func (t *mixThread) send(w *worker, from netip.Addr, to netip.AddrPort, f *mixer.Frame) {
+	if p := w.routes.place(from); p != nil && w.mayRelay(p) && (p.held || t.isHanded(from, w.now)) {
 		w.seatEntry = link.Entry{Kind: link.Mixed, From: netip.AddrPortFrom(from, to.Port()), To: to, FromEpoch: p.epoch, Data: f.AppendTo(w.seatFrame[:0])}
 		w.step(&w.seatEntry, &lot{})
 	}
 }
 
-// toMixer is step for a Voice. Unlike other audio it is never handed back, since the last holder has stopped mixing.
+func (t *mixThread) isHanded(ip netip.Addr, now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return now < t.handedUntil[ip]
+}
+
+func (t *mixThread) hand(ip netip.Addr, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.handedUntil[ip] = now + maxCatchUp*music.FrameTime
+}
+
+// toMixer is step for a Voice. A holder stops mixing as it releases an address, and passes the voices to the heir. That need
+// not wait for the store, since it gets them only from servers which know that the last mixer has stopped.
 func (w *worker) toMixer(e *link.Entry, p *place) (settled bool) {
 	switch {
-	case !p.held:
-		return w.passOn(e, p)
 	case len(e.Data) < mixer.HeaderSize:
+	case p.yields(w.now):
+		heir := w.routes.heir(p)
+		if heir.Incarnation == 0 || e.ToEpoch > p.released {
+			return false
+		}
+		e.ToEpoch = p.released + 1
+		w.servers.Send(heir, e)
+	case !p.held && !p.confirmed && e.ToEpoch <= p.epoch:
+		return w.passOn(e, p)
 	case w.leftBehind(e):
 		olderEpoch.Inc()
 	default:
-		w.relay.mixers.hear(e)
+		t := w.relay.mixers[int(e.Data[0])%len(w.relay.mixers)] // It begins with its mix's id.
+		if t.hear(e); !p.held {
+			t.hand(e.To.Addr(), w.now)
+		}
 	}
 	return true
 }

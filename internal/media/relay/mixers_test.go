@@ -73,6 +73,15 @@ func TestARoomGoesOnAtWhoeverRelaysItsAddress(t *testing.T) {
 			s.change(move(lost.ip, heir, true))
 			check(s.t, heir.Hold(lost.ip))
 		},
+		"drain that waits for the store": func(_ *site, lost, heir *server) {
+			lost.Release(lost.ip, heir.config.Incarnation)
+			lost.mu.Lock()
+			defer lost.mu.Unlock()
+			yielding := lost.tenures[lost.ip]
+			yielding.since += time.Hour // However slow the machine is.
+			lost.tenures[lost.ip] = yielding
+			lost.publishRoutes()
+		},
 		"fixed address": func(s *site, lost, _ *server) {
 			lost.Close()
 			s.change(func(v *cluster.View) {

@@ -32,6 +32,7 @@ type seat struct {
 	// Frames are counted as the anchor's own sounds count them. Offset is added to the mixer's count.
 	tick, played int64
 	offset       uint32
+	press        press
 }
 
 func (s *seat) locate(mix *media.Mix, w *worker) netip.Addr {
@@ -92,10 +93,8 @@ func (a *anchor) mixedWithin(span, now time.Duration) bool {
 	return a.seat != nil && a.spec.Mix.Hears != 0 && a.seat.mixedAt != 0 && now-a.seat.mixedAt < span
 }
 
-// hearsInMix reports whether the peer's RTP packet reaches the end through the mixer instead.
-func (a *anchor) hearsInMix(p packet.RTP, now time.Duration) bool {
-	return a.mixedWithin(unmixedAfter, now) && !a.spec.Codecs.IsKeypad(p.PayloadType())
-}
+// mayHearWhispers keeps the end's mix out of its recording, which a customer may be given. That has its peer's speech instead.
+func (a *anchor) mayHearWhispers() bool { return a.spec.Mix.Hears&media.Whisper != 0 }
 
 // deliverMixed is deliver for a mixer's frame. It must be of the end's present mix, mixer and channels.
 func (a *anchor) deliverMixed(e *link.Entry, w *worker) bool {

@@ -57,8 +57,8 @@ func (s roomsAPI) getMeeting(ctx context.Context, in *InTenant) (api.Meeting, er
 	if err != nil || len(seats) == 0 {
 		return shown, err
 	}
-	view, mix := s.View(), media.Mix{ID: meeting.Mix, At: meeting.At}
-	shown.Locked, shown.Mixer = meeting.Locked, view.Servers[view.Addresses[mix.Address(view)].Holder].Name
+	mix := media.Mix{ID: meeting.Mix, At: meeting.At}
+	shown.Locked, shown.Mixer = meeting.Locked, mix.Server(s.View()).Name
 	var reads errgroup.Group
 	for i, seat := range seats {
 		reads.Go(func() (err error) {

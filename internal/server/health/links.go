@@ -103,7 +103,7 @@ func (l *Links) Check() {
 	if vitals.Starved || slices.ContainsFunc(health.Links, l.mayBeOwnFault) {
 		l.Entry.TroubledAt = l.Now()
 	}
-	l.Entry.Links = health
+	l.Entry.Links, l.Entry.MixersFull = health, vitals.MixersFull
 	l.late = vitals.Late
 	l.replace()
 }

@@ -21,8 +21,13 @@ var (
 	PCMA = Codec{Type: 8}
 )
 
+// Opus has the number that our own offers give it.
+var Opus = Codec{Type: firstDynamic, Name: "opus/48000/2"}
+
+const firstDynamic, lastDynamic = 96, 127
+
 // Common is an offer for an end whose peer's codecs are unknown: G.711, G.722, G.729, Opus and DTMF.
-var Common = Codecs{PCMU, PCMA, {Type: 9}, {Type: 18}, {Type: 96, Name: "opus/48000/2"}, {Type: 101}}
+var Common = Codecs{PCMU, PCMA, {Type: 9}, {Type: 18}, Opus, {Type: 101}}
 
 // lastStatic is the highest number that RFC 3551 §6 gives to an audio codec. Any higher one may be bound dynamically.
 const lastStatic = 18
@@ -106,6 +111,17 @@ func (list Codecs) Understands(sent Codecs) bool {
 // Renumbers reports whether any of the codecs has another number in other.
 func (list Codecs) Renumbers(other Codecs) bool {
 	return !list.Understands(slices.DeleteFunc(slices.Clone(other), func(c Codec) bool { return !list.Has(c) }))
+}
+
+// WithRenumbered is With, but gives a codec whose number is taken a free one.
+func (list Codecs) WithRenumbered(more Codecs) Codecs {
+	list = list.With(more)
+	for _, codec := range more {
+		for number := uint8(firstDynamic); !list.Has(codec) && number <= lastDynamic; number++ {
+			list = list.With(Codecs{{Type: number, Name: codec.Format(), Params: codec.Params}})
+		}
+	}
+	return list
 }
 
 // With returns the codecs followed by those of more that they lack, and whose numbers are free.

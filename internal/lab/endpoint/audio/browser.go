@@ -1,8 +1,7 @@
 package audio
 
 import (
-	"context"
-	"encoding/base64"
+	"crypto/tls"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/trace"
-	"stayline/internal/media/webrtc"
 )
 
 const (
@@ -26,10 +24,9 @@ const (
 
 // WebRTC is what a browser's session has in place of keys.
 type WebRTC struct {
-	Secret webrtc.Secret // Our own.
+	Certificate tls.Certificate // Our own.
 	// The rest is the cluster's.
-	Fragment, Password string
-	Fingerprint        webrtc.Fingerprint
+	Fragment, Password, Fingerprint string
 }
 
 // browser is a stream's ICE, as the controlling agent with one path, and its DTLS, as the client.
@@ -43,13 +40,6 @@ type browser struct {
 type datagram struct {
 	data []byte
 	due  trace.Time
-}
-
-type handshake struct {
-	*webrtc.Handshake
-	out    chan []byte
-	agreed chan webrtc.Agreement
-	stop   context.CancelFunc
 }
 
 // negotiateWebRTC comes before the stream takes the session, in which it sets the keys that still hold.
@@ -111,50 +101,31 @@ func (s *Stream) browse(l *lane, now trace.Time) {
 
 // takeKeys leaves a stream whose handshake has failed silent, which the judge then finds.
 func (s *Stream) takeKeys() {
-	if h := s.browser.handshake; h != nil && len(h.agreed) > 0 {
-		if agreed, next := <-h.agreed, s.session; next.WebRTC.Fingerprint.Names(agreed.Certificate) {
-			// A handshake's keys are in base64, and fit the suite.
-			next.SendKey, _ = base64.StdEncoding.DecodeString(agreed.LocalKey)
-			next.ReceiveKey, _ = base64.StdEncoding.DecodeString(agreed.RemoteKey)
-			_ = s.adopt(next)
-		}
+	if h := s.browser.handshake; h != nil && len(h.keys) > 0 {
+		keys, next := <-h.keys, s.session
+		next.SendKey, next.ReceiveKey = slices.Concat(keys.LocalMasterKey, keys.LocalMasterSalt), slices.Concat(keys.RemoteMasterKey, keys.RemoteMasterSalt)
+		_ = s.adopt(next) // A handshake's keys fit the suite.
 	}
 }
 
 // converse takes a packet for a browser, and reports whether it is done with, and not to be heard.
 func (s *Stream) converse(packet *udp.Packet) bool {
 	b := s.browser
-	switch isSTUN := webrtc.IsSTUN(packet.Data); {
-	case !isSTUN && !webrtc.IsDTLS(packet.Data):
+	switch {
+	case len(packet.Data) == 0 || packet.Data[0] >= 128: // RFC 7983 §7.
 		s.takeKeys()
 		return s.ear.cipher == nil
 	case packet.From != s.session.Remote:
-	case isSTUN:
+	case packet.Data[0] < 4:
 		response := stun.Message{Raw: slices.Clone(packet.Data)}
 		if response.Decode() == nil && response.Type == stun.BindingSuccess && stun.NewShortTermIntegrity(s.session.WebRTC.Password).Check(&response) == nil {
 			b.checkAt, b.consentUntil = packet.At.Add(steadyChecks), packet.At.Add(consentTime)
-			s.shakeHands()
+			if b.handshake == nil {
+				b.handshake = startHandshake(s.session.WebRTC)
+			}
 		}
 	case b.handshake != nil:
-		b.handshake.Take(packet.Data)
+		offer(b.handshake.in, packet.Data)
 	}
 	return true
-}
-
-func (s *Stream) shakeHands() {
-	if s.browser.handshake != nil {
-		return
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	h, secret := &handshake{webrtc.NewHandshake(webrtc.CounterMode), make(chan []byte, 8), make(chan webrtc.Agreement, 1), stop}, s.session.WebRTC.Secret
-	s.browser.handshake = h
-	go func() {
-		agreed, _ := h.Run(ctx, secret, true, func(data []byte) {
-			select {
-			case h.out <- data:
-			default:
-			}
-		})
-		h.agreed <- agreed
-	}()
 }

@@ -1,27 +1,27 @@
 package ua
 
 import (
-	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
 
+	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
 	"github.com/pion/sdp/v3"
 
 	"stayline/internal/lab/endpoint/audio"
-	"stayline/internal/media/webrtc"
 )
 
 // browser is the certificate of a phone on WebSocket, for one call.
 type browser struct {
-	secret      webrtc.Secret
-	fingerprint webrtc.Fingerprint
+	certificate tls.Certificate
+	fingerprint string
 }
 
 func newBrowser() *browser {
-	secret := webrtc.Secret(rand.Text())
-	return &browser{secret, secret.Fingerprint()}
+	certificate, _ := selfsign.GenerateSelfSigned() // It fails only without randomness.
+	return &browser{certificate, audio.Fingerprint(certificate.Certificate[0])}
 }
 
 func (b *browser) attributes(answering bool) string {
@@ -38,7 +38,7 @@ func (b *browser) with(cluster *audio.WebRTC) *audio.WebRTC {
 		return nil
 	}
 	both := *cluster
-	both.Secret = b.secret
+	both.Certificate = b.certificate
 	return &both
 }
 
@@ -48,7 +48,7 @@ func readWebRTC(parsed *sdp.SessionDescription, address netip.AddrPort) (*audio.
 		text, _ := parsed.MediaDescriptions[0].Attribute(key)
 		return text
 	}
-	cluster := &audio.WebRTC{Fragment: value("ice-ufrag"), Password: value("ice-pwd"), Fingerprint: webrtc.ParseFingerprint(value("fingerprint"))}
+	cluster := &audio.WebRTC{Fragment: value("ice-ufrag"), Password: value("ice-pwd"), Fingerprint: value("fingerprint")}
 	_, lite := parsed.Attribute("ice-lite")
 	switch {
 	case !lite || cluster.Password == "" || !strings.Contains(value("candidate"), fmt.Sprintf(" %s %d typ host", address.Addr(), address.Port())):

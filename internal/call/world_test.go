@@ -42,7 +42,6 @@ type world struct {
 	dir    directory.Directory
 	view   *cluster.View
 	home   netip.AddrPort
-	home6  netip.AddrPort
 
 	ends    []*end
 	hosted  map[ident.CallID]*hosted
@@ -251,7 +250,7 @@ func (w *world) Pace(_ string, now time.Time) time.Time {
 func (w *world) Queued(_ string, now time.Time) bool { return w.lastTurn.After(now) }
 
 func (w *world) env() *call.Env {
-	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: path.Home{IPv4: w.home, IPv6: w.home6}, TLSPort: 5061, Trunks: w}
+	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: path.Home{IPv4: w.home, IPv6: w.home6()}, TLSPort: 5061, Trunks: w}
 }
 
 func summary(data []byte) string {
@@ -460,6 +459,9 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 	for _, allocation := range effects.Allocate {
 		if w.port += 2; !w.view.Reachable(allocation.Near) || w.view.Leaving(allocation.Near) {
 			allocation.Near = w.home.Addr()
+		}
+		if allocation.IPv6 && allocation.Near.Is4() {
+			allocation.Near = w.home6().Addr()
 		}
 		later(call.Anchored{Leg: allocation.Leg, Anchor: netip.AddrPortFrom(allocation.Near, w.port)})
 	}

@@ -193,6 +193,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		registrar.Sources(session, in.directory(), phone, done)
 	}
 	dns := trunk.NewDNS(in.ctx, net.DefaultResolver)
+	dns.IPv6 = func() bool { return in.node.view.Load().HasFamily(netip.IPv6Unspecified()) }
 
 	in.registrar = registrar.New(registrar.Config{
 		Loop: in.registrarLoop, Ledger: session, Store: root, Directory: in.directory, Guard: guard, Send: in.transport.Send, Flows: in.transport,

@@ -1,8 +1,11 @@
 package interop
 
 import (
+	"net/netip"
+
 	"github.com/vishvananda/netlink"
 
+	"stayline/internal/sip"
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
 	"stayline/internal/provision/directory"
@@ -18,13 +21,24 @@ type carrier struct{ *client }
 
 // newCarrier provisions a trunk that is pinned to a server, and a number that rings the extension.
 func (s *site) newCarrier(server network.Host, extension string) carrier {
-	c := carrier{s.newClient("carrier")}
-	s.apply(directory.File{
+	return s.newClient("carrier").asCarrier(server, extension)
+}
+
+// addressOf returns the server's service address in the client's family.
+func (c *client) addressOf(server network.Host) netip.Addr {
+	if c.IP.Is6() {
+		return network.IPv6(server.ServiceAddress(0))
+	}
+	return server.ServiceAddress(0)
+}
+
+func (c *client) asCarrier(server network.Host, extension string) carrier {
+	c.site.apply(directory.File{
 		Tenants: []directory.Tenant{{Name: "acme", Numbers: []directory.Number{{Number: ourNumber, Destination: directory.Destination(extension)}}}},
-		Trunks:  []directory.Trunk{{Name: "sipp", Host: c.IP.String(), Address: server.ServiceAddress(0).String()}},
+		Trunks:  []directory.Trunk{{Name: "sipp", Host: sip.HostOf(c.IP), Address: c.addressOf(server).String()}},
 		Routes:  []directory.Route{{Prefix: "+1", Trunks: []string{"sipp"}}},
 	})
-	return c
+	return carrier{c}
 }
 
 // sipp plays a carrier that echoes audio. It calls our number at the server, or answers if there is none.
@@ -35,7 +49,7 @@ func (c carrier) sipp(server ...network.Host) {
 		"-trace_logs", "-log_file", "/dev/stderr", "-trace_msg", "-message_file", "messages",
 	}
 	if len(server) > 0 {
-		args = append(args, "-m", "1", "-s", ourNumber, server[0].ServiceAddress(0).String())
+		args = append(args, "-m", "1", "-s", ourNumber, sip.HostOf(c.addressOf(server[0])))
 	}
 	c.run("sipp", args...)
 }

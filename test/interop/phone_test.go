@@ -59,6 +59,7 @@ var linphone = &model{
 type setup struct {
 	server    network.Host // Whose service address it uses.
 	nat       bool
+	IPv6      bool
 	Transport string // udp if empty; tls brings SRTP with it.
 	Outbound  bool   // baresip uses RFC 5626.
 	Direct    bool   // baresip has no outbound proxy, so the domain must be its server's address.
@@ -95,6 +96,9 @@ func (s *site) newPhone(m *model, how setup) *phone {
 	}
 	if p.client = s.newClient(p.Extension); how.nat {
 		p.hide()
+	}
+	if how.IPv6 {
+		p.IP, p.Server = network.IPv6(p.IP), netip.AddrPortFrom(network.IPv6(p.Server.Addr()), p.Server.Port())
 	}
 	if how.Provisioned == "" {
 		s.addPhone(directory.Phone{Extension: p.Extension, SRTP: how.Transport == "tls"})

@@ -60,9 +60,14 @@ func newSite(t *testing.T, mode config.AddressMode) *site {
 }
 
 func newSiteWithLease(t *testing.T, mode config.AddressMode, lease time.Duration) *site {
+	return newSiteOn(t, mode, lease, network.Config{})
+}
+
+func newSiteOn(t *testing.T, mode config.AddressMode, lease time.Duration, layout network.Config) *site {
 	s := &site{t: t, dir: t.ArtifactDir(), domain: domain, nextHost: servers, repair: func() {}}
 	var err error
-	s.net, err = network.New(t.Context(), network.Config{Sites: make([]int, servers+clients)})
+	layout.Sites = make([]int, servers+clients)
+	s.net, err = network.New(t.Context(), layout)
 	nettest.Must(t, err)
 	t.Cleanup(s.net.Close)
 
@@ -75,6 +80,9 @@ func newSiteWithLease(t *testing.T, mode config.AddressMode, lease time.Duration
 		node.Members[host].Endpoint = node.Endpoint
 		node.Addresses.Own, node.SIP.TLSCert, node.SIP.TLSKey = []netip.Addr{host.ServiceAddress(0)}, s.certificate(), filepath.Join(s.dir, "key.pem")
 		names = append(names, host.ServiceAddress(0).String())
+		if twin := network.IPv6(host.ServiceAddress(0)); layout.IPv6 {
+			node.Addresses.Own, names = append(node.Addresses.Own, twin), append(names, twin.String())
+		}
 		if mode == config.ModeARP {
 			node.Addresses.Interface = network.Interface
 		}

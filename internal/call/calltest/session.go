@@ -1,6 +1,7 @@
 package calltest
 
 import (
+	"net"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -36,7 +37,7 @@ func parseSession(text string) Session {
 		case strings.HasPrefix(line, "c="):
 			ip = fields[2]
 		case strings.HasPrefix(line, "m=audio") && fields[1] != "0":
-			s.Anchor, _ = netip.ParseAddrPort(ip + ":" + fields[1])
+			s.Anchor, _ = netip.ParseAddrPort(net.JoinHostPort(ip, fields[1]))
 		case strings.HasPrefix(line, "a=rtpmap:"):
 			s.Codecs = append(s.Codecs, strings.TrimPrefix(line, "a=rtpmap:"))
 		case strings.HasPrefix(line, "a=crypto:"):
@@ -109,7 +110,11 @@ func (c *Call) describe(offered []string) string {
 	if secure {
 		profile, attributes = "RTP/SAVP", attributes+"a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:"+Key+"\r\n"
 	}
+	family := "IP4 "
+	if c.Audio.Addr().Is6() {
+		family = "IP6 "
+	}
 	c.version++
-	return fmt.Sprintf("v=0\r\no=- 1 %d IN IP4 %s\r\ns=-\r\nc=IN IP4 %[2]s\r\nt=0 0\r\nm=audio %d %s%s\r\n%sa=%s\r\n",
-		c.version, c.Audio.Addr(), c.Audio.Port(), profile, types, attributes, direction)
+	return fmt.Sprintf("v=0\r\no=- 1 %d IN %s\r\ns=-\r\nc=IN %[2]s\r\nt=0 0\r\nm=audio %d %s%s\r\n%sa=%s\r\n",
+		c.version, family+c.Audio.Addr().String(), c.Audio.Port(), profile, types, attributes, direction)
 }

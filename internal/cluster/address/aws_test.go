@@ -22,6 +22,8 @@ type ec2 struct {
 	denies         atomic.Bool
 	lookups, moves atomic.Int32
 	moved          atomic.Bool
+	// freed6 and moved6 are the two steps for an IPv6 address.
+	freed6, moved6 atomic.Bool
 }
 
 func (e *ec2) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -30,10 +32,22 @@ func (e *ec2) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		fmt.Fprintf(w, "<Response><Errors><Error><Code>%s</Code><Message>refused</Message></Error></Errors></Response>", code)
 	}
+	describe := func(id string) {
+		fmt.Fprintf(w, "<DescribeNetworkInterfacesResponse><networkInterfaceSet><item><networkInterfaceId>%s</networkInterfaceId></item></networkInterfaceSet></DescribeNetworkInterfacesResponse>", id)
+	}
+	for6 := func(id string) bool { return r.FormValue("NetworkInterfaceId") == id && r.FormValue("Ipv6Addresses.1") == service6.String() }
 	switch action := r.FormValue("Action"); {
 	case action == "DescribeNetworkInterfaces" && r.FormValue("Filter.1.Name") == "mac-address" && r.FormValue("Filter.1.Value.1") == e.mac:
 		e.lookups.Add(1)
-		fmt.Fprintf(w, "<DescribeNetworkInterfacesResponse><networkInterfaceSet><item><networkInterfaceId>%s</networkInterfaceId></item></networkInterfaceSet></DescribeNetworkInterfacesResponse>", eni)
+		describe(eni)
+	case action == "DescribeNetworkInterfaces" && r.FormValue("Filter.1.Name") == "ipv6-addresses.ipv6-address" && r.FormValue("Filter.1.Value.1") == service6.String():
+		describe("eni-dead")
+	case action == "UnassignIpv6Addresses" && for6("eni-dead"):
+		e.freed6.Store(true)
+		fmt.Fprint(w, "<UnassignIpv6AddressesResponse/>")
+	case action == "AssignIpv6Addresses" && for6(eni) && e.freed6.Load():
+		e.moved6.Store(true)
+		fmt.Fprint(w, "<AssignIpv6AddressesResponse/>")
 	case e.denies.Load():
 		refuse("UnauthorizedOperation")
 	case action != "AssignPrivateIpAddresses" || r.FormValue("NetworkInterfaceId") != eni ||
@@ -76,5 +90,18 @@ func TestTheExampleHookMovesAnAddressInAMockOfAWS(t *testing.T) {
 	})
 	if !api.moved.Load() || api.moves.Load() != 1 || api.lookups.Load() != 1 {
 		t.Errorf("moved: %t, after %d requests and %d look-ups", api.moved.Load(), api.moves.Load(), api.lookups.Load())
+	}
+	nettest.Must(t, mover.Hold(service6, 2))
+	router := c.listenOverIPv6()
+	eventually(t, "drawn over IPv6", func() bool {
+		to := neighbour6
+		if api.moved6.Load() {
+			to = service6
+		}
+		c.sendOverIPv6(router, to, make([]byte, 8))
+		return mover.Drawn(service6)
+	})
+	if !api.moved6.Load() {
+		t.Error("the IPv6 address counts as drawn before it has come")
 	}
 }

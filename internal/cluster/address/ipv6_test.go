@@ -20,14 +20,25 @@ import (
 
 var own6, service6, neighbour6 = netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("2001:db8::10"), netip.MustParseAddr("2001:db8::99")
 
+func (l lan) listenOverIPv6() *packet.Conn {
+	far, err := net.InterfaceByName("far")
+	nettest.Must(l, err)
+	conn, err := packet.Listen(far, packet.Datagram, unix.ETH_P_IPV6, nil)
+	nettest.Must(l, err)
+	return conn
+}
+
+func (l lan) sendOverIPv6(conn *packet.Conn, to netip.Addr, message []byte) {
+	_, err := conn.WriteTo(inet.Header{From: neighbour6, To: to, Protocol: unix.IPPROTO_ICMPV6, HopLimit: 255}.Packet(message), &packet.Addr{HardwareAddr: l.near.Attrs().HardwareAddr})
+	nettest.Must(l, err)
+}
+
 // solicit asks for the service address, and then for the machine's own. It reads the first's advertisements until the second's has come.
 func (l lan) solicit(conn *packet.Conn) (answered, announced bool) {
 	const solicitation, advertisement, solicited = 135, 136, 0x40
 	for _, ip := range []netip.Addr{service6, own6} {
 		message := slices.Concat([]byte{solicitation, 7: 0}, ip.AsSlice(), []byte{1, 1}, l.client.HardwareAddr())
-		_, err := conn.WriteTo(inet.Header{From: neighbour6, To: ip, Protocol: unix.IPPROTO_ICMPV6, HopLimit: 255}.Packet(message),
-			&packet.Addr{HardwareAddr: l.near.Attrs().HardwareAddr})
-		nettest.Must(l, err)
+		l.sendOverIPv6(conn, ip, message)
 	}
 	nettest.Must(l, conn.SetReadDeadline(time.Now().Add(20*time.Second)))
 	for b := make([]byte, 1500); ; {
@@ -49,10 +60,7 @@ func TestNeighbourDiscoverySpeaksOnlyUnderTheLease(t *testing.T) {
 	}
 	l := newLAN(t)
 	nettest.Must(t, netlink.AddrAdd(l.near, &netlink.Addr{IPNet: &net.IPNet{IP: own6.AsSlice(), Mask: net.CIDRMask(64, 128)}, Flags: unix.IFA_F_NODAD}))
-	far, err := net.InterfaceByName("far")
-	nettest.Must(t, err)
-	conn, err := packet.Listen(far, packet.Datagram, unix.ETH_P_IPV6, nil)
-	nettest.Must(t, err)
+	conn := l.listenOverIPv6()
 	keeper, mover := l.incarnation()
 	nettest.Must(t, mover.Hold(service6, 1))
 	eventually(t, "addresses added", func() bool { return isLocal(service6) && isLocal(own6) })

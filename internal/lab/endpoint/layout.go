@@ -79,8 +79,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("the scenario has %d servers, and there are addresses for %d", c.Scenario.Servers, len(c.Servers))
 	}
 	for _, addresses := range c.Servers {
-		if len(addresses) == 0 || slices.ContainsFunc(addresses, func(a netip.Addr) bool { return !a.Is4() }) {
-			return errors.New("each server needs one or more service addresses, all IPv4")
+		if !slices.ContainsFunc(addresses, netip.Addr.Is4) {
+			return errors.New("each server needs an IPv4 service address")
 		}
 	}
 	for _, net := range c.Nets {
@@ -133,16 +133,17 @@ func (l *layout) provisioned() map[netip.Addr]bool {
 	return provisioned
 }
 
-func (l *layout) service(server, slot int, transport scenario.Transport) netip.AddrPort {
+func (l *layout) service(server int, who scenario.Phone) netip.AddrPort {
 	port := cmp.Or(l.Port, 5060)
-	switch transport {
+	switch who.Transport {
 	case scenario.TLS:
 		port = cmp.Or(l.TLSPort, 5061)
 	case scenario.WSS:
 		port = 7443
 	case scenario.UDP, scenario.TCP:
 	}
-	return netip.AddrPortFrom(scenario.Phone{Server: server, Slot: slot}.Address(l.Servers), port)
+	who.Server = server
+	return netip.AddrPortFrom(who.Address(l.Servers), port)
 }
 
 func (l *layout) habits(world *ua.World, quirks scenario.Quirks, rtt time.Duration, behindNAT bool) audio.Habits {
@@ -170,6 +171,7 @@ func (l *layout) audio() audio.Config {
 	s := l.Scenario
 	calls := float64(s.ConcurrentCalls) * l.callWeight
 	config := audio.Config{Streams: int(2 * calls), Interface: l.Interface, Loss: s.Network.EndpointLoss}
+	config.IPv6 = slices.ContainsFunc(slices.Concat(l.Servers...), netip.Addr.Is6)
 	if l.only == nil {
 		config.Network = l.net
 	} else {
@@ -192,9 +194,9 @@ func (l *layout) phones(world *ua.World, network *link.Network) (map[int]*phone.
 		for _, i := range tenant.Phones {
 			who := l.Population.Phones[i]
 			habits := l.habits(world, who.Quirks, who.RTT, who.NAT)
-			site := phone.Site{Network: network, Servers: []netip.AddrPort{l.service(who.Server, who.Slot, who.Transport)}, TLS: l.tlsFor}
+			site := phone.Site{Network: network, Servers: []netip.AddrPort{l.service(who.Server, who)}, TLS: l.tlsFor}
 			if who.SecondServer >= 0 {
-				site.Servers = append(site.Servers, l.service(who.SecondServer, who.Slot, who.Transport))
+				site.Servers = append(site.Servers, l.service(who.SecondServer, who))
 			}
 			if err := l.seat(&site, who, &offices, link.Conditions{RTT: who.RTT, NATTimeout: habits.NATTimeout}); err != nil {
 				return nil, fmt.Errorf("share %d, phone %d: %w; use more shares", l.Share, len(phones)+1, err)
@@ -232,14 +234,18 @@ func (l *layout) seat(site *phone.Site, who scenario.Phone, offices *offices, co
 		return nil
 	}
 	seat := 0
-	if who.NAT {
+	switch {
+	case site.Servers[0].Addr().Is6(): // Its NAT only filters, as a firewall does.
+		b := l.newHost().Address.As4()
+		site.Host = audio.NewHost(netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, b[0], b[1], b[2], b[3], 14: 1, 15: b[3]}))
+	case who.NAT:
 		if seat = offices.seated % link.PortsPerAddress; seat == 0 {
 			offices.last = l.newHost()
 		}
 		offices.seated++
 		site.Host = offices.last
 		site.Hidden = netip.AddrPortFrom(address(l.net, hiddenPart, offices.seated%partSize(l.net)), site.Network.SharedPort(seat+1))
-	} else {
+	default:
 		site.Host = l.newHost()
 	}
 	if l.hostsUsed >= (parts-officesPart)*partSize(l.net) {
@@ -272,7 +278,7 @@ func (l *layout) carriers(world *ua.World, network *link.Network) ([]*carrier.Ca
 		return nil, nil
 	}
 	for _, trunk := range config.Trunks {
-		config.Pinned = append(config.Pinned, l.service(trunk.Server, trunk.Slot, scenario.UDP))
+		config.Pinned = append(config.Pinned, l.service(trunk.Server, scenario.Phone{Slot: trunk.Slot}))
 	}
 	for share, net := range l.Nets {
 		config.Tunnels = append(config.Tunnels, tunnel(net, share))

@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer engine.Close()
 	events := loop.New()
-	network, err := link.NewNetwork(events, s.Network.EndpointLoss)
+	network, err := link.NewNetwork(events, s.Network.EndpointLoss, sound.IPv6)
 	if err != nil {
 		return err
 	}

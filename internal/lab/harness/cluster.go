@@ -23,7 +23,7 @@ func (h *harness) buildNetwork(ctx context.Context) (err error) {
 	s := h.Scenario
 	config := network.Config{Sites: h.sites(), AddressMove: s.Network.AddressMove.Duration(), Firewall: s.Network.Firewall}
 	config.SiteLoss, config.SiteJitter, config.TiebreakerRTT = s.Network.ClusterLoss, s.Network.ClusterJitter.Duration(), s.Network.TiebreakerRTT.Duration()
-	config.Routed = s.Network.Routed
+	config.Routed, config.IPv6 = s.Network.Routed, s.IPv6Share > 0
 	if s.Network.Sites > 1 {
 		config.SiteRTT = s.Network.ClusterRTT.Duration()
 	}

@@ -22,7 +22,7 @@ func (h *harness) meddle(nodes []*node, do func() error) (injection, error) {
 
 // removeAddresses removes the host addresses, as a network manager removes those that it did not add.
 func removeAddresses() error {
-	addresses, err := netlink.AddrList(nil, netlink.FAMILY_V4)
+	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
 	for _, address := range addresses {
 		if ones, bits := address.Mask.Size(); ones == bits {
 			err = errors.Join(err, netlink.AddrDel(nil, &address))

@@ -94,6 +94,7 @@ func (h *harness) plan(ctx context.Context) ([]config.Node, error) {
 			h.layout.Shares = append(h.layout.Shares, network.EndpointNet(share))
 		}
 	}
+	h.noteLimitsOfIPv6()
 	sip := config.SIP{TLSCert: filepath.Join(h.Dir, "sip.crt"), TLSKey: filepath.Join(h.Dir, "sip.key")}
 	h.layout.TLSCA, h.layout.TLSName = sip.TLSCert, tlsName
 	for i := range nodes {
@@ -109,6 +110,7 @@ func (h *harness) plan(ctx context.Context) ([]config.Node, error) {
 			case scenario.BGP:
 				h.route(node, network.Host(i))
 			}
+			h.addIPv6(node)
 			h.layout.Servers = append(h.layout.Servers, site.Server{Name: node.Name, Addresses: node.Addresses.Own})
 		}
 	}

@@ -24,9 +24,13 @@ func (h *harness) startRouter() (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := router.Start(router.Config{
+	settings := router.Config{
 		Kind: h.Scenario.Network.Router, ID: network.Gateway().Addr(), Rack: network.Gateway().Masked(), Services: network.RoutedNet(), Password: password,
-	}, dir, (*exec.Cmd).Start)
+	}
+	if h.Scenario.IPv6Share > 0 {
+		settings.Rack6, settings.Services6 = network.Subnet6(settings.Rack), network.Subnet6(settings.Services)
+	}
+	r, err := router.Start(settings, dir, (*exec.Cmd).Start)
 	if err != nil {
 		_ = os.RemoveAll(dir)
 		return nil, err

@@ -18,7 +18,7 @@ const captureBuffer = 16 << 20
 // Frame is something that a host sent, at the kernel's time.
 type Frame struct {
 	At       time.Time
-	Protocol string // udp, tcp (with a payload), trace.Announcement, or arp for any other ARP.
+	Protocol string // udp, tcp (with a payload), trace.Announcement, or arp for any other ARP or neighbour advertisement.
 	From     netip.AddrPort
 	To       netip.AddrPort // For udp.
 }
@@ -84,7 +84,7 @@ func networkOrder(n uint16) uint16 {
 	return binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, n))
 }
 
-// parseFrame reads the headers of ARP (RFC 826), or of IPv4 with UDP or TCP.
+// parseFrame reads the headers of ARP (RFC 826), of a neighbour advertisement (RFC 4861 §4.4), or of IP with UDP or TCP.
 func parseFrame(etherType uint16, packet []byte) (Frame, bool) {
 	const arpSize = 28
 	if len(packet) < arpSize {
@@ -103,13 +103,31 @@ func parseFrame(etherType uint16, packet []byte) (Frame, bool) {
 		if laterFragment || len(packet) < headerSize+8 {
 			return Frame{}, false
 		}
-		segment, size := packet[headerSize:], int(binary.BigEndian.Uint16(packet[2:]))-headerSize
-		from := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[12:])), binary.BigEndian.Uint16(segment))
-		if packet[9] == unix.IPPROTO_TCP {
-			return Frame{Protocol: "tcp", From: from}, len(segment) > 12 && size > int(segment[12]>>4)*4
+		return parseSegment(packet[9], packet[12:20], packet[headerSize:], int(binary.BigEndian.Uint16(packet[2:]))-headerSize)
+	case unix.ETH_P_IPV6:
+		const headerSize, advertisement, solicited = 40, 136, 0x40
+		if len(packet) < headerSize+8 {
+			return Frame{}, false
 		}
-		to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[16:])), binary.BigEndian.Uint16(segment[2:]))
-		return Frame{Protocol: "udp", From: from, To: to}, packet[9] == unix.IPPROTO_UDP
+		body := packet[headerSize:]
+		if packet[6] != unix.IPPROTO_ICMPV6 || body[0] != advertisement || len(body) < 24 {
+			return parseSegment(packet[6], packet[8:headerSize], body, int(binary.BigEndian.Uint16(packet[4:])))
+		}
+		frame := Frame{Protocol: "arp", From: netip.AddrPortFrom(netip.AddrFrom16([16]byte(body[8:])), 0)}
+		if body[4]&solicited == 0 {
+			frame.Protocol = trace.Announcement
+		}
+		return frame, true
 	}
 	return Frame{}, false
+}
+
+func parseSegment(protocol byte, addresses, segment []byte, size int) (Frame, bool) {
+	source, _ := netip.AddrFromSlice(addresses[:len(addresses)/2])
+	destination, _ := netip.AddrFromSlice(addresses[len(addresses)/2:])
+	from := netip.AddrPortFrom(source, binary.BigEndian.Uint16(segment))
+	if protocol == unix.IPPROTO_TCP {
+		return Frame{Protocol: "tcp", From: from}, len(segment) > 12 && size > int(segment[12]>>4)*4
+	}
+	return Frame{Protocol: "udp", From: from, To: netip.AddrPortFrom(destination, binary.BigEndian.Uint16(segment[2:]))}, protocol == unix.IPPROTO_UDP
 }

@@ -14,7 +14,7 @@ const firstEphemeral = 32768
 // invalid, and lets only answers reach the ports from which the host dials.
 func raiseFirewall() error {
 	f := &filter{conn: &nftables.Conn{}}
-	table := f.conn.AddTable(&nftables.Table{Name: "firewall", Family: nftables.TableFamilyIPv4})
+	table := f.conn.AddTable(&nftables.Table{Name: "firewall", Family: nftables.TableFamilyINet})
 	input := f.chain(table, "input", nftables.ChainHookInput, nftables.ChainPriorityFilter)
 	f.rule(input, tracked(expr.CtStateBitINVALID), dropShare(1))
 	f.rule(input, tracked(expr.CtStateBitNEW), []expr.Any{

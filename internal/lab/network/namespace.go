@@ -8,7 +8,7 @@ import (
 	"github.com/vishvananda/netns"
 )
 
-// Namespace is one machine's network stack, without IPv6.
+// Namespace is one machine's network stack. Its links begin without IPv6.
 type Namespace struct{ handle netns.NsHandle }
 
 // NewNamespace makes one whose links are all down.

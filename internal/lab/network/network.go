@@ -32,6 +32,7 @@ type Config struct {
 	AddressMove   time.Duration // From a host's ARP announcement until the gateway follows it.
 	Routed        bool          // The gateway follows no announcement from outside the site of its address.
 	Firewall      bool          // Each host has a stateful one.
+	IPv6          bool          // Beside IPv4. AddressMove and Routed do not apply to it.
 }
 
 // TiebreakerSite is the place of a member that is alone.
@@ -123,7 +124,10 @@ func (n *Network) addGateway() error {
 	if n.bridge, err = linkUp(Bridge); err != nil {
 		return err
 	}
-	return netlink.AddrAdd(n.bridge, &netlink.Addr{IPNet: ipNet(gateway)})
+	if n.config.IPv6 {
+		err = n.addGatewayIPv6(loopback)
+	}
+	return errors.Join(err, netlink.AddrAdd(n.bridge, &netlink.Addr{IPNet: ipNet(gateway)}))
 }
 
 // Boot gives the host a fresh namespace, as after a power cycle, with the given service addresses on its link.
@@ -173,8 +177,11 @@ func (n *Network) configure(host Host, fixed []netip.Addr) error {
 	if n.config.Firewall {
 		errs = append(errs, raiseFirewall())
 	}
+	if n.config.IPv6 {
+		errs = append(errs, addHostIPv6(link, host))
+	}
 	for _, ip := range fixed {
-		errs = append(errs, netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(ip, 32))}))
+		errs = append(errs, netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(ip, ip.BitLen()))}))
 	}
 	for other := range Host(len(n.config.Sites)) {
 		mac := other.mac()

@@ -41,8 +41,10 @@ type Config struct {
 	ID       netip.Addr
 	Rack     netip.Prefix // Where its servers are; invalid for a router without any.
 	Services netip.Prefix // The service addresses.
-	Password string
-	Routers  []netip.Addr // The other routers of its AS.
+	// Rack6 and Services6 are the same for IPv6, if it is used. Those routes stay on this router.
+	Rack6, Services6 netip.Prefix
+	Password         string
+	Routers          []netip.Addr // The other routers of its AS.
 }
 
 // Text returns the router's configuration file.

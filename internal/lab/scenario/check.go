@@ -136,7 +136,7 @@ func (s *Scenario) checkPopulation(c *checker) {
 	within(c, "trunk_reinvites_per_s", s.TrunkReinvitesPerSecond, 0, 1_000_000)
 	oneOf(c, "trunk_second_register", s.TrunkSecondRegister, Replace, Refuse)
 	c.whole("transports", map[string]float64{"udp": s.Transports.UDP, "tcp": s.Transports.TCP, "tls": s.Transports.TLS, "wss": s.Transports.WSS})
-	c.shares("", map[string]float64{"nat_share": s.NATShare, "second_flow_share": s.SecondFlowShare, "srtp_share": s.SRTPShare})
+	c.shares("", map[string]float64{"nat_share": s.NATShare, "second_flow_share": s.SecondFlowShare, "srtp_share": s.SRTPShare, "ipv6_share": s.IPv6Share})
 	q := s.Quirks
 	c.shares("quirks.", map[string]float64{
 		"strict_source": q.StrictSource, "follows_any_source": q.FollowsAnySource, "slow_reinvite": q.SlowReinvite,

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"net/netip"
+	"slices"
 
 	"stayline/internal/provision/directory"
 )
@@ -40,12 +41,22 @@ func (p *Population) Directory(hosts []netip.AddrPort, servers [][]netip.Addr) d
 }
 
 // Address returns the service address to which the trunk is pinned.
-func (t Trunk) Address(servers [][]netip.Addr) netip.Addr { return slot(servers[t.Server], t.Slot) }
+func (t Trunk) Address(servers [][]netip.Addr) netip.Addr {
+	return slot(servers[t.Server], t.Slot, false)
+}
 
 // Address returns the service address to which the phone first connects.
-func (p Phone) Address(servers [][]netip.Addr) netip.Addr { return slot(servers[p.Server], p.Slot) }
+func (p Phone) Address(servers [][]netip.Addr) netip.Addr {
+	return slot(servers[p.Server], p.Slot, p.IPv6)
+}
 
-func slot(addresses []netip.Addr, n int) netip.Addr { return addresses[n%len(addresses)] }
+// slot keeps to the family, if the server has it.
+func slot(addresses []netip.Addr, n int, ipv6 bool) netip.Addr {
+	if suited := slices.DeleteFunc(slices.Clone(addresses), func(ip netip.Addr) bool { return ip.Is6() != ipv6 }); len(suited) > 0 {
+		addresses = suited
+	}
+	return addresses[n%len(addresses)]
+}
 
 func (p *Population) destination(phone int) directory.Destination {
 	return directory.Destination(p.Phones[phone].Extension)

@@ -57,7 +57,7 @@ type Phone struct {
 	Slot                int    // Which of a server's addresses it uses, modulo their number.
 	Transport           Transport
 	Agent               bool
-	NAT, SRTP           bool
+	NAT, SRTP, IPv6     bool
 	RTT                 time.Duration
 	Quirks              Quirks
 }
@@ -161,6 +161,7 @@ func (p *Population) addPhones(random *rand.Rand) {
 			if random.Float64() < s.SecondFlowShare && phone.Transport != UDP && s.Servers > 1 {
 				phone.SecondServer = (phone.Server + 1 + random.IntN(s.Servers-1)) % s.Servers
 			}
+			phone.IPv6 = s.IPv6Share > 0 && random.Float64() < s.IPv6Share
 			tenant.Phones = append(tenant.Phones, i)
 			p.Phones = append(p.Phones, phone)
 		}

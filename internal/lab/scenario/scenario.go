@@ -42,6 +42,7 @@ type Scenario struct {
 	Keepalive        Seconds          `yaml:"keepalive_s"`
 	Transports       Transports       `yaml:"transports"`
 	SecondFlowShare  float64          `yaml:"second_flow_share"`
+	IPv6Share        float64          `yaml:"ipv6_share"`
 	SRTPShare        float64          `yaml:"srtp_share"`
 
 	Trunks                   int            `yaml:"trunks"`

@@ -49,6 +49,8 @@ type Config struct {
 	// Network, if set with Interface, holds the addresses of all streams and of no other engine's. Audio then arrives
 	// in a packet ring.
 	Network netip.Prefix
+	// IPv6 says that some streams use it. The sockets then receive, and no ring does.
+	IPv6 bool
 	// RingSocket, if set, is one made for Ring, which the engine takes over.
 	RingSocket *os.File
 	Loss       float64 // Simulated, each way.
@@ -85,7 +87,7 @@ type port struct {
 	number uint16
 
 	mu      sync.Mutex // Also guards these streams.
-	streams map[[4]byte]*Stream
+	streams map[[16]byte]*Stream
 	phases  [phases][]*Stream
 }
 
@@ -130,8 +132,8 @@ func (e *Engine) start(ctx context.Context) error {
 
 func (e *Engine) openPorts() (err error) {
 	c := &e.config
-	count, open := max(PortsPerAddress, c.Ports), func(int) (*udp.Socket, error) { return udp.OpenSpare(netip.IPv4Unspecified()) }
-	if c.Interface != "" && c.Network.IsValid() {
+	count, open := max(PortsPerAddress, c.Ports), func(int) (*udp.Socket, error) { return udp.OpenSpare(udp.Everywhere(c.IPv6)) }
+	if c.Interface != "" && c.Network.IsValid() && !c.IPv6 {
 		count, open = PortsPerAddress, func(i int) (*udp.Socket, error) { return udp.OpenDeaf(uint16(FirstRingPort + 2*i)) }
 		if c.RingSocket == nil {
 			sockets, err := udp.RingSockets(c.Ring())
@@ -150,7 +152,7 @@ func (e *Engine) openPorts() (err error) {
 			return err
 		}
 		e.sockets = append(e.sockets, socket)
-		e.ports = append(e.ports, &port{socket: socket, number: socket.Port(), streams: map[[4]byte]*Stream{}})
+		e.ports = append(e.ports, &port{socket: socket, number: socket.Port(), streams: map[[16]byte]*Stream{}})
 	}
 	return nil
 }
@@ -160,7 +162,7 @@ func Offline() *Engine {
 	const firstPort = 6000
 	e := &Engine{config: Config{Log: func(trace.Event) {}}, threshold: trace.GapThreshold, stop: func() {}}
 	for i := range uint16(PortsPerAddress) {
-		e.ports = append(e.ports, &port{number: firstPort + 2*i, streams: map[[4]byte]*Stream{}})
+		e.ports = append(e.ports, &port{number: firstPort + 2*i, streams: map[[16]byte]*Stream{}})
 	}
 	return e
 }
@@ -237,7 +239,7 @@ func (e *Engine) lockFreePort(host *Host) *port {
 	for range e.ports {
 		host.next++
 		p := e.ports[host.next%len(e.ports)]
-		if p.mu.Lock(); p.streams[host.Address.As4()] == nil {
+		if p.mu.Lock(); p.streams[host.Address.As16()] == nil {
 			return p
 		}
 		p.mu.Unlock()
@@ -252,4 +254,4 @@ type Host struct {
 }
 
 // NewHost returns a host whose first port differs from its neighbour's.
-func NewHost(address netip.Addr) *Host { return &Host{Address: address, next: int(address.As4()[3])} }
+func NewHost(address netip.Addr) *Host { return &Host{Address: address, next: int(address.As16()[15])} }

@@ -127,7 +127,7 @@ func (l *lane) hear(p *port, packets []udp.Packet) {
 	defer p.mu.Unlock()
 	l.listeners = l.listeners[:0]
 	for i := range packets {
-		l.listeners = append(l.listeners, p.streams[packets[i].To.As4()])
+		l.listeners = append(l.listeners, p.streams[packets[i].To.As16()])
 	}
 	l.warm(l.listeners)
 	for i, s := range l.listeners {

@@ -134,11 +134,11 @@ func (s *Stream) Close() {
 
 // joinPort and leavePort need the port's lock.
 func (s *Stream) joinPort(p *port) {
-	s.port, p.streams[s.address.As4()] = p, s
+	s.port, p.streams[s.address.As16()] = p, s
 	p.phases[s.phase] = append(p.phases[s.phase], s)
 }
 
 func (s *Stream) leavePort() {
-	delete(s.port.streams, s.address.As4())
+	delete(s.port.streams, s.address.As16())
 	s.port.phases[s.phase] = slices.DeleteFunc(s.port.phases[s.phase], func(other *Stream) bool { return other == s })
 }

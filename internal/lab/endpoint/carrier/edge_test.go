@@ -35,7 +35,7 @@ func startShares(t *testing.T) []netip.AddrPort {
 	hosts := []netip.AddrPort{at(5100), at(5101)}
 	for share := range 2 {
 		events := loop.New()
-		network, err := link.NewNetwork(events, 0)
+		network, err := link.NewNetwork(events, 0, false)
 		if err != nil {
 			t.Fatal(err)
 		}

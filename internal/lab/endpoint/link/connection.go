@@ -82,7 +82,7 @@ func (c *Connection) post(f func()) {
 // serve returns when the connection fails or ends, for whatever reason: a phone treats all alike.
 func (c *Connection) serve(ctx context.Context) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	tcp, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(c.dialling.From, 0), c.dialling.To)
+	tcp, err := dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(c.dialling.From, 0), c.dialling.To)
 	if err != nil {
 		return
 	}

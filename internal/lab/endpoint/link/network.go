@@ -41,11 +41,11 @@ type Network struct {
 }
 
 // NewNetwork opens the shared sockets.
-func NewNetwork(l *loop.Real, loss float64) (*Network, error) {
+func NewNetwork(l *loop.Real, loss float64, ipv6 bool) (*Network, error) {
 	n := &Network{loop: l, loss: loss, ports: map[netip.AddrPort]*Port{}, out: udp.NewBatch(1, maxMessageBytes), turns: newTurns()}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	for range 2 * PortsPerAddress { // The second half is for NATs that change a port.
-		socket, err := udp.Open(udp.AnyAddress)
+		socket, err := udp.Open(netip.AddrPortFrom(udp.Everywhere(ipv6), 0))
 		if err != nil {
 			n.Close()
 			return nil, err
@@ -158,7 +158,7 @@ func (n *Network) addPort(socket *udp.Socket, address netip.Addr, conditions Con
 // Local is the address that the cluster sees.
 func (p *Port) Local() netip.AddrPort { return netip.AddrPortFrom(p.address, p.socket.Port()) }
 
-// Send sends a datagram to an IPv4 address.
+// Send sends a datagram.
 func (p *Port) Send(data []byte, to netip.AddrPort) {
 	p.filter.Sent(to, trace.At(time.Now()))
 	if rand.Float64() >= p.loss {

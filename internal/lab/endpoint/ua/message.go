@@ -99,14 +99,14 @@ func (m *Message) recordRoutes() []sip.Uri {
 	return routes
 }
 
-// Address returns the IPv4 address that a URI names. The lab resolves no host names.
+// Address returns the address that a URI names. The lab resolves no host names.
 func Address(uri sip.Uri) (netip.AddrPort, bool) {
-	ip, err := netip.ParseAddr(uri.Host)
+	ip, err := netip.ParseAddr(strings.Trim(uri.Host, "[]"))
 	port := uri.Port
 	if port == 0 {
 		port = sip.DefaultUdpPort
 	}
-	return netip.AddrPortFrom(ip, uint16(port)), err == nil && ip.Is4()
+	return netip.AddrPortFrom(ip, uint16(port)), err == nil
 }
 
 // outgoing is a request to send.

@@ -53,8 +53,8 @@ func parseDescription(body []byte) (*description, error) {
 		return nil, errors.New("no address, or no PCMU")
 	}
 	ip, err := netip.ParseAddr(connection.Address.Address)
-	if err != nil || !ip.Is4() {
-		return nil, fmt.Errorf("%q is no IPv4 address", connection.Address.Address)
+	if err != nil || connection.AddressType != addressType(ip) {
+		return nil, fmt.Errorf("%q is no %s address", connection.Address.Address, connection.AddressType)
 	}
 	d := &description{
 		text: string(body), session: parsed.Origin.SessionID, version: parsed.Origin.SessionVersion,
@@ -155,7 +155,7 @@ func (s *session) describe(offer *description) string {
 		s.media = media
 		s.version++
 	}
-	return fmt.Sprintf("v=0\r\no=- %d %d IN IP4 %s\r\ns=-\r\nc=IN IP4 %[3]s\r\nt=0 0\r\n%s", s.id, s.version, s.address.Addr(), media)
+	return fmt.Sprintf("v=0\r\no=- %d %d IN %s\r\ns=-\r\nc=IN %[3]s\r\nt=0 0\r\n%s", s.id, s.version, addressType(s.address.Addr())+" "+s.address.Addr().String(), media)
 }
 
 func (s *session) agreed() direction {
@@ -163,4 +163,11 @@ func (s *session) agreed() direction {
 		return direction{}
 	}
 	return direction{send: s.local.send && s.remote.direction.receive, receive: s.local.receive && s.remote.direction.send}
+}
+
+func addressType(ip netip.Addr) string {
+	if ip.Is6() {
+		return "IP6"
+	}
+	return "IP4"
 }

@@ -18,9 +18,9 @@ type header struct {
 
 // slot is the memory that one header points to.
 type slot struct {
-	peer    unix.RawSockaddrInet4
+	peer    unix.RawSockaddrInet6 // Or the shorter one of IPv4.
 	vector  unix.Iovec
-	control [8]uint64 // Aligned room for a timestamp and a packet info.
+	control [9]uint64 // Aligned room for a timestamp and a packet info.
 	data    []byte
 }
 
@@ -53,7 +53,7 @@ func NewBatch(count, size int) *Batch {
 		s, h := &b.slots[i], &b.headers[i]
 		s.data = memory[i*size:][:size:size]
 		s.vector.Base = &s.data[0]
-		h.Name, h.Namelen = (*byte)(unsafe.Pointer(&s.peer)), unix.SizeofSockaddrInet4
+		h.Name = (*byte)(unsafe.Pointer(&s.peer))
 		h.Iov, h.Iovlen = &s.vector, 1
 		h.Control = (*byte)(unsafe.Pointer(&s.control))
 		b.rearm(i)
@@ -62,6 +62,7 @@ func NewBatch(count, size int) *Batch {
 }
 
 func (b *Batch) rearm(i int) {
+	b.headers[i].Namelen = unix.SizeofSockaddrInet6
 	b.slots[i].vector.SetLen(len(b.slots[i].data))
 	b.headers[i].SetControllen(int(unsafe.Sizeof(b.slots[i].control)))
 }
@@ -80,13 +81,16 @@ func (b *Batch) Read(socket *Socket) []Packet {
 		s, h := &b.slots[i], &b.headers[i]
 		packet := &b.packets[i]
 		packet.Data = s.data[:h.length]
-		packet.From = netip.AddrPortFrom(netip.AddrFrom4(s.peer.Addr), binary.BigEndian.Uint16(s.portBytes()))
+		packet.From = netip.AddrPortFrom(s.source(), binary.BigEndian.Uint16(s.portBytes()))
 		for offset := 0; offset < int(h.Controllen); {
 			message := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(&s.control), offset))
 			body := unsafe.Add(unsafe.Pointer(message), unix.CmsgLen(0))
-			if message.Level == unix.IPPROTO_IP {
+			switch message.Level {
+			case unix.IPPROTO_IP:
 				packet.To = netip.AddrFrom4((*unix.Inet4Pktinfo)(body).Addr)
-			} else {
+			case unix.IPPROTO_IPV6:
+				packet.To = netip.AddrFrom16((*unix.Inet6Pktinfo)(body).Addr).Unmap()
+			default:
 				packet.At = trace.Time((*unix.Timespec)(body).Nano())
 			}
 			offset += unix.CmsgSpace(int(message.Len) - unix.CmsgLen(0))
@@ -96,17 +100,12 @@ func (b *Batch) Read(socket *Socket) []Packet {
 	return b.packets[:n]
 }
 
-// Add queues a copy of a packet between two IPv4 addresses, and flushes a full batch.
+// Add queues a copy of a packet, and flushes a full batch.
 func (b *Batch) Add(socket *Socket, data []byte, from netip.Addr, to netip.AddrPort) {
 	s := &b.slots[b.queued]
 	s.vector.SetLen(copy(s.data, data))
-	s.peer.Family, s.peer.Addr = unix.AF_INET, to.Addr().As4()
+	b.headers[b.queued].SetControllen(s.aim(from, to.Addr()))
 	binary.BigEndian.PutUint16(s.portBytes(), to.Port())
-	message := (*unix.Cmsghdr)(unsafe.Pointer(&s.control))
-	message.Level, message.Type = unix.IPPROTO_IP, unix.IP_PKTINFO
-	message.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
-	*(*unix.Inet4Pktinfo)(unsafe.Add(unsafe.Pointer(message), unix.CmsgLen(0))) = unix.Inet4Pktinfo{Spec_dst: from.As4()}
-	b.headers[b.queued].SetControllen(unix.CmsgSpace(unix.SizeofInet4Pktinfo))
 	b.queue(socket)
 }
 

@@ -160,9 +160,12 @@ func (e *Ethernet) Refresh() {
 	}
 }
 
-// Add queues a datagram. It returns false if the kernel knows no neighbour at that address; sending the datagram on
+// Add queues a datagram. It returns false if the kernel knows no IPv4 neighbour at that address; sending the datagram on
 // a socket then makes it ask.
 func (e *Ethernet) Add(payload []byte, from, to netip.AddrPort) bool {
+	if to.Addr().Is6() || from.Addr().Is6() {
+		return false
+	}
 	next := e.neighbours[to.Addr().As4()]
 	if next == nil {
 		next = e.neighbours[e.via[to.Addr().As4()]]

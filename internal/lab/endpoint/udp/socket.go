@@ -11,13 +11,15 @@ import (
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/inet"
 )
 
 // bufferBytes is asked of the kernel each way. The sending side needs it too: packets for a dead neighbour wait
 // in its ARP queue at the socket's expense.
 const bufferBytes = 8 << 20
 
-// Socket is a non-blocking IPv4 socket. It stays out of Go's poller, which would wake a thread for each packet.
+// Socket is a non-blocking socket. It stays out of Go's poller, which would wake a thread for each packet.
 type Socket struct {
 	fd     int
 	port   uint16
@@ -72,22 +74,29 @@ func setProgram(fd, level, option int, program []bpf.Instruction) error {
 }
 
 func open(address netip.AddrPort, prepare func(fd int) error) (*Socket, error) {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	fd, err := unix.Socket(inet.Family(address.Addr()), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a UDP socket: %w", err)
 	}
+	level, info := unix.IPPROTO_IP, unix.IP_PKTINFO
+	if address.Addr().Is6() {
+		level, info = unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
+	}
 	err = errors.Join(
 		prepare(fd),
-		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
+		unix.SetsockoptInt(fd, level, info, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
-		unix.Bind(fd, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}),
+		unix.Bind(fd, inet.Sockaddr(address)),
 	)
 	bound, nameErr := unix.Getsockname(fd)
 	if err = errors.Join(err, nameErr); err != nil {
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("listen on udp %s: %w", address, err)
+	}
+	if bound, is6 := bound.(*unix.SockaddrInet6); is6 {
+		return &Socket{fd: fd, port: uint16(bound.Port)}, nil
 	}
 	return &Socket{fd: fd, port: uint16(bound.(*unix.SockaddrInet4).Port)}, nil
 }

@@ -23,11 +23,11 @@ The calls of `bench/calls` are shorter than that. The other end is cleared at on
 | Copies lost | Error before | Error now | Doubt now |
 |---|---|---|---|
 | 1 | 0.5 s | under 0.1 s | 0 |
-| 2 | 1.5 s | under 0.1 s | 0 |
+| 2 | 1.5 s | under 0.1 s | 1.5 s |
 | 3 | 3.5 s | under 0.1 s | back to its last sign |
 
 From the fourth copy on every gap is 4 s, so the bill takes it for the fourth and states the doubt. An end that never repeats its BYE gets its 200 after 4.2 s, and is billed to the arrival, with a doubt.
-One whose T1 is 2 s sends just what a usual end sends after two losses, and is billed 1.5 s short.
+One whose T1 is 2 s sends just what a usual end sends after two losses, and is billed 1.5 s short, where it was right before. At first that record had no doubt, which made it a wrong answer. Both now state 1.5 s.
 
 ## What I got wrong
 

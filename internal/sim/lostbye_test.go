@@ -23,8 +23,8 @@ func TestASilentEndIsNotBilledForTheLostCopiesOfItsBye(t *testing.T) {
 	tellEach(t, Plan{}, []time.Duration{200 * time.Millisecond, time.Second, 3 * time.Second}, func(s *stage, lost time.Duration) {
 		caller, callee := s.hangUpUnheard(lost)
 		s.expectBill(caller, callee, 100*time.Millisecond)
-		// The fourth copy looks like every later one.
-		if doubt := s.recordOf(caller).DoubtMS; doubt > 0 != (lost > time.Second) {
+		// The third copy looks like a slower timer's first, and the fourth like every later one.
+		if doubt := s.recordOf(caller).DoubtMS; doubt > 0 != (lost >= time.Second) {
 			s.broken("the doubt is %d ms", doubt)
 		}
 	})

@@ -25,7 +25,7 @@ func (j *judge) answerWitnessed(e *end) bool {
 // leavingWitnessed reports whether it can know when the end left. Its BYE, or its answer to ours, tells that unless a
 // fault comes between. So does an anchor that listened until the record was written, if the end had never paused.
 func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
-	if e.holding && j.lostByes(e) > 2 { // Nothing tells the fourth copy from a later one.
+	if e.holding && j.lostByes(e) > 1 { // Nothing tells the third copy from a slower timer's first, or the fourth from a later one.
 		return false
 	}
 	left := j.leaving(e, record)

@@ -171,6 +171,7 @@ func TestDoubtSpansWhatNobodyWitnessed(t *testing.T) {
 	}{
 		{"a BYE without a fault", 60, 60, func(s *story) { s.bye(60, false); s.HungUpAgain(Arrival{At: at(60.5)}, at(60.5)) }},
 		{"the same, if no copy follows", 28, 60, func(s *story) { s.bye(60, false) }},
+		{"the same, if its T1 is 2 s or two copies were lost", 58.5, 60, func(s *story) { s.bye(60, false); s.HungUpAgain(Arrival{At: at(62)}, at(62)) }},
 		{"a late BYE", 20, 31, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
 		{"the same, with an anchor that listened throughout", 26, 26.15, stopAt26(time.Minute)},
 		{"the same, with one that was frozen", 26, 31, stopAt26(time.Second)},

@@ -90,7 +90,7 @@ func (w *Watch) store() *Stored {
 			GoneBy: w.GoneBy, Stage: q.stage, Due: q.due, Over: q.over, Spoke: q.spoke, HungUp: w.found(saidBye), Disowned: q.parting == disowned,
 		}
 		sent := w.silentBye()
-		if lower(&s.Inquiry.GoneBy, sent.Latest); sent.Earliest.Before(sent.At) && !w.ByeAt.IsZero() {
+		if lower(&s.Inquiry.GoneBy, sent.Latest); sent.Earliest.Before(sent.Latest) && !w.ByeAt.IsZero() {
 			s.Seen, s.ByeAt = sent.Earliest, w.ByeAt
 		}
 	}

@@ -41,6 +41,8 @@ func (b *bye) datedByGap(there time.Time) Moment {
 			case (nearestCopy(age+gap)-age-gap).Abs() >= gapSlack || there.Sub(sent) > gapSlack:
 			case age == fourthCopy && sent.Sub(there) > txn.T2-gapSlack:
 				return Moment{there, sent, sent}
+			case age == thirdCopy: // The first copy of an end whose T1 is 2 s looks the same.
+				return Moment{sent, sent, came}
 			default:
 				return Exactly(sent)
 			}

@@ -19,18 +19,26 @@ import (
 //go:embed page
 var files embed.FS
 
+// phonePath is that of a phone, which speaks SIP to a service address and does not use the API.
+const phonePath = "/phone.html"
+
 // Mount adds the page's files to a mux.
 func Mount(mux *http.ServeMux) {
 	page, _ := fs.Sub(files, "page") // Fails only for a malformed name.
 	static := http.FileServerFS(page)
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		// Trusted Types make the browser refuse any string that a script tries to use as markup.
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'; require-trusted-types-for 'script'")
+		policy := "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'; require-trusted-types-for 'script'"
+		if r.URL.Path == phonePath {
+			policy += "; connect-src wss:"
+		}
+		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")
 		static.ServeHTTP(w, r)
 	}
 	mux.HandleFunc("GET /{$}", serve)
+	mux.HandleFunc("GET "+phonePath, serve)
 	mux.HandleFunc("GET /assets/", serve)
 }
 

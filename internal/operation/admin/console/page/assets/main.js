@@ -36,6 +36,8 @@ async function refreshCluster(session) {
   /** @type {import("./cluster.js").Status} */
   const status = await request("status");
   showCluster(status, session);
+  const addresses = status.nodes.flatMap((node) => node.addresses).map((ip) => (ip.includes(":") ? `[${ip}]` : ip));
+  localStorage.setItem("addresses", addresses.join(" ")); // For the phone, which has no token.
   notices.warnings = status.warnings ?? [];
   if (status.majority) {
     const list = async (/** @type {string} */ path) => (await request(path, { limit: "5000" })).items;

@@ -102,6 +102,20 @@ func TestATransfereeStaysInTheQueueThatItsTransferorCalled(t *testing.T) {
 	})
 }
 
+// Each save is a round trip to another site, and a turn of an heir's busy loop.
+func TestAnOfferRingsAfterTwoSaves(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withQueue(directory.Queue{})
+		agent := w.phone("101")
+		w.carrier("second").Dial(queueNumber)
+		w.wait(time.Second)
+		before := w.saves
+		w.hint("101")
+		w.await("an offer", func() bool { return len(agent.Calls) > 0 })
+		expect(w, "the saves", w.saves-before, 2)
+	})
+}
+
 func TestAColleaguePicksAnOfferUp(t *testing.T) {
 	scripted(t, func(w *world) {
 		w.withQueue(directory.Queue{})

@@ -42,20 +42,24 @@ func (s *stage) checkOffer(e *end) {
 	if q == nil || q.queue == unstaffed || s.mayRingAgain() {
 		return
 	}
+	decidable := q.from // The offer cannot have been decided before.
 	for _, other := range w.street.ends {
-		// A phone's own INVITE may cross the offer. One that has lost its connection may have missed our CANCEL or BYE.
+		if other.party == e.party && other.End.Ended != 0 {
+			decidable = max(decidable, sinceStart(other.End.Ended))
+		}
+		// A phone's own INVITE may cross the offer.
 		if other != e && other.party == e.party && other.End.Ended == 0 && !other.Over() && (!other.Caller || other.Answered != 0 && e.party != s.carrier) {
 			w.fail("%v is offered %s while it has another call", e, q.number)
 		}
 	}
 	ahead := 0
 	for _, other := range s.queuers {
-		first := other.queue == q.queue && other.by <= q.from || s.queue(other.queue).Priority > s.queue(q.queue).Priority && other.by < w.now
+		first := other.queue == q.queue && other.by <= q.from || s.queue(other.queue).Priority > s.queue(q.queue).Priority && other.by <= decidable
 		if first && (other.End.Ended == 0 || other.callback) && len(s.offersOf(other)) == 0 {
 			ahead++
 		}
 	}
-	if ahead > s.idleAgents(q.queue) && !s.world.mayMissOffers() {
+	if ahead > s.idleAgents(q.queue) {
 		w.fail("%s is offered to %v before %d callers who are ahead of it", q.number, e, ahead)
 	}
 }
@@ -70,9 +74,6 @@ func (s *stage) idleAgents(queue string) (idle int) {
 	}
 	return idle
 }
-
-// mayMissOffers reports whether an offer may have run out without its agent hearing of it.
-func (w *world) mayMissOffers() bool { return false }
 
 // checkQueues holds each queue's report against its callers and their records, once every call is over.
 func (s *stage) checkQueues() {

@@ -51,7 +51,10 @@ var queuesProvisioned = sync.OnceValue(func() directory.Directory {
 // QueueStories lists those of queues. They need a Queues plan.
 func QueueStories() []string { return slices.Sorted(maps.Keys(queueStories)) }
 
+const rush = "queue-rush"
+
 var queueStories = map[string]func(*stage){
+	rush:               queueRush,
 	"queue-of-three":   func(s *stage) { s.serve(s.join(desk, desk, desk), s.bob) },
 	"queue-two-agents": func(s *stage) { s.serve(s.join(pair, pair, pair, pair), s.bob, s.carol) },
 	"queue-ring-all":   func(s *stage) { s.serve(s.join(everybody, everybody), s.bob, s.carol) },
@@ -67,10 +70,19 @@ var queueStories = map[string]func(*stage){
 // DrawQueues returns a seed's plain, harsh or draining plan, with queues in place of its stories.
 func DrawQueues(seed uint64) Plan {
 	r := rand.New(rand.NewPCG(seed, 11))
-	plan := pick(r, Draw, Draw, Draw, DrawHarsh, DrawDrains)(seed)
+	return withQueues(pick(r, Draw, Draw, Draw, DrawHarsh, DrawDrains)(seed), r, slices.DeleteFunc(QueueStories(), func(story string) bool { return story == rush }))
+}
+
+// DrawQueueRaces has dispatchers disagree: most of its plans lose one of three distant sites, and half of its callers come in a rush.
+func DrawQueueRaces(seed uint64) Plan {
+	r := rand.New(rand.NewPCG(seed, 12))
+	return withQueues(pick(r, DrawSites, DrawSites, Draw)(seed), r, append(QueueStories(), slices.Repeat([]string{rush}, len(queueStories))...))
+}
+
+func withQueues(plan Plan, r *rand.Rand, stories []string) Plan {
 	plan.Queues, plan.Office, plan.Unfinished = true, false, false
 	for i := range plan.Calls {
-		plan.Calls[i] = pick(r, QueueStories()...)
+		plan.Calls[i] = pick(r, stories...)
 	}
 	for i := range plan.Faults { // These stories are longer.
 		plan.Faults[i].At *= time.Duration(1 + r.IntN(3))
@@ -93,13 +105,32 @@ func (q *queuer) gone() bool { return q.Over() && !q.callback }
 // join has a caller join each queue in turn.
 func (s *stage) join(queues ...string) (callers []*queuer) {
 	for _, queue := range queues {
-		q := &queuer{number: fmt.Sprint("+1212555010", len(s.queuers)), queue: queue, from: s.world.now, by: runLimit}
-		q.visitor = &visitor{stage: s, end: s.dialAs(s.carrier, q.number, numberOf(s.tenant, queue))}
-		s.queuers, callers = append(s.queuers, q), append(callers, q)
-		s.connected(q.end)
-		q.by, q.withCluster = s.world.now, true
+		q := s.dialQueue(queue)
+		q.joins()
+		callers = append(callers, q)
 	}
 	return callers
+}
+
+func (s *stage) dialQueue(queue string) *queuer {
+	q := &queuer{number: fmt.Sprint("+1212555010", len(s.queuers)), queue: queue, from: s.world.now, by: runLimit}
+	q.visitor = &visitor{stage: s, end: s.dialAs(s.carrier, q.number, numberOf(s.tenant, queue))}
+	s.queuers, q.withCluster = append(s.queuers, q), true
+	return q
+}
+
+func (q *queuer) joins() {
+	q.connected(q.end)
+	q.by = q.world.now
+}
+
+// queueRush has the callers of queues that share an agent dial at once.
+func queueRush(s *stage) {
+	callers := []*queuer{s.dialQueue(desk), s.dialQueue(everybody), s.dialQueue(urgent)}
+	for _, q := range callers {
+		q.joins()
+	}
+	s.serve(callers, s.bob, s.carol)
 }
 
 // inLine is keep for all the callers, who must be sent music unless an agent has answered them.

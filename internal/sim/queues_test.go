@@ -9,12 +9,15 @@ import (
 
 var allQueues = flag.Bool("queues", false, "strike every step of all the stories of queues, which takes some minutes of processor time")
 
+func TestQueueSeeds(t *testing.T)     { playQueues(t, DrawQueues) }
+func TestQueueRaceSeeds(t *testing.T) { playQueues(t, DrawQueueRaces) }
+
 // About one seed in 200 meets the needless doubt that TestACalleeThatRangThroughAFaultHasNoDoubt shows. Queues are judged before bills.
-func TestQueueSeeds(t *testing.T) {
-	for n := range (*seedCount + 9) / 10 {
+func playQueues(t *testing.T, draw func(uint64) Plan) {
+	for n := range (*seedCount + 19) / 20 {
 		t.Run(fmt.Sprint(*firstSeed+n), func(t *testing.T) {
 			t.Parallel()
-			plan := DrawQueues(*firstSeed + n)
+			plan := draw(*firstSeed + n)
 			if err := play(plan).Broken; err != nil && needlessDoubt.MatchString(err.Error()) {
 				t.Skip(err)
 			} else if err != nil {
@@ -28,7 +31,7 @@ var needlessDoubt = regexp.MustCompile(`s: (101|102|carrier)@\S+ was billed \S+ 
 
 // TestEveryStepOfAQueue strikes whichever server is about to act, before each step of each caller and agent.
 func TestEveryStepOfAQueue(t *testing.T) {
-	stories := []string{"queue-ring-all", "queue-overflow", "queue-transfer"}
+	stories := []string{"queue-ring-all", "queue-transfer"}
 	if *allQueues {
 		stories = QueueStories()
 	}

@@ -1,8 +1,8 @@
 package calltest
 
 import (
-	"net"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strconv"

@@ -96,7 +96,7 @@ func (c *Caller) join(w script.World, q directory.Queue) script.Verb {
 	if q.MaxWaiting > 0 {
 		txn.If = []notes.Condition{{Key: notes.HoldKey(tenant.Line(c.Queue)), Test: notes.Fewer, N: int64(q.MaxWaiting)}}
 	}
-	return script.Commit(txn)
+	return script.Commit(txn).Thrift()
 }
 
 // limit is when the caller has waited long enough; zero for never.

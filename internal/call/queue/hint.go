@@ -32,7 +32,7 @@ func (h *Hint) claim() script.Verb {
 		conditions = append(conditions, notes.Condition{Key: name, Test: notes.Takes},
 			notes.Absent(notes.AwayKey(name)), notes.Condition{Key: notes.RestKey(name), Value: agent.Rest.Value()})
 	}
-	return script.Commit(notes.Txn{If: conditions})
+	return script.Commit(notes.Txn{If: conditions}).Thrift()
 }
 
 func (h *Hint) offer(ring time.Duration) script.Verb {
@@ -52,5 +52,5 @@ func (h *Hint) miss(now time.Time) script.Verb {
 		name := tenant.Agent(agent.Name)
 		txn.Release, txn.Put = append(txn.Release, name), append(txn.Put, notes.Note{Key: notes.RestKey(name), Value: rest.Value()})
 	}
-	return script.Commit(txn)
+	return script.Commit(txn).Thrift()
 }

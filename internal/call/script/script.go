@@ -122,6 +122,8 @@ type Script struct {
 
 	last    Outcome
 	effects Effects
+	// thrifty says that all that has happened since the last Advance is the result of such a Commit.
+	thrifty bool
 	// sent says that this owner has made the first verb's request, which it makes again at sendAt if that is set.
 	sent   bool
 	sendAt time.Time
@@ -178,7 +180,10 @@ func (s *Script) Advance(w World, p Program) Effects {
 		}
 	}
 	effects := s.effects
-	s.effects = Effects{}
+	if s.thrifty && (s.Doing() == Waits || s.Doing() == Offers) {
+		effects.Save = false
+	}
+	s.effects, s.thrifty = Effects{}, false
 	return effects
 }
 
@@ -332,6 +337,7 @@ func (s *Script) Committed(number uint32, result notes.Result) {
 	if s.Doing() != Commits || number != s.Serial {
 		return
 	}
+	s.thrifty = s.Verbs[0].Thrifty && !s.effects.Save
 	if done := s.Verbs[0].Txn; result.Done {
 		s.Holds = append(slices.DeleteFunc(s.Holds, func(name string) bool { return slices.Contains(done.Release, name) }), done.Taken()...)
 	}

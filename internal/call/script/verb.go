@@ -48,6 +48,8 @@ type Verb struct {
 	Call     ident.CallID            `cbor:"13,keyasint,omitempty"`
 	Agents   []directory.Destination `cbor:"120,keyasint,omitempty"`
 	Keys     string                  `cbor:"121,keyasint,omitempty"`
+	// Thrifty is for a Commit. A Wait or an Offer after it begins without a save, since an heir gets the same result again.
+	Thrifty bool `cbor:"122,keyasint,omitempty"`
 	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm. It has an Answer
 	// take a caller who cannot hear prompts.
 	Lenient bool `cbor:"10,keyasint,omitempty"`
@@ -97,6 +99,12 @@ func Wait(d time.Duration) Verb { return Verb{Kind: Waits, For: d} }
 
 // Commit takes holds and changes notes, once, in the same write as the call's save. Holds end with the script.
 func Commit(txn notes.Txn) Verb { return Verb{Kind: Commits, Txn: &txn} }
+
+// Thrift makes a Commit Thrifty.
+func (v Verb) Thrift() Verb {
+	v.Thrifty = true
+	return v
+}
 
 // Record takes what the caller says until #, a long silence or the given time. It fails if the store lost more than a second of it.
 func Record(file sounds.ID, longest time.Duration) Verb {

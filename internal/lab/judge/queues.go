@@ -75,6 +75,7 @@ func (j *judge) judgeQueues() {
 	j.traffic.Queued.Wait = summarize(waits)
 	for _, q := range j.population.Queues {
 		j.judgeOrder(lines[q.Number])
+		j.judgeKept(lines[q.Number], q.Agents, desks)
 	}
 	j.judgeOffers(desks)
 	j.judgeQueueReports()
@@ -146,10 +147,36 @@ func (j *judge) judgeOrder(line []queuer) {
 		}
 		j.traffic.Queued.LongestLine = max(j.traffic.Queued.LongestLine, waiting)
 		for _, later := range line[i+1:] {
-			if passed := later.served(); len(later.offers) > 0 && later.Started > q.Answered && passed < q.served() && q.served() > j.dueBy(passed) {
+			if passed := later.served(); len(later.offers) > 0 && later.Started > q.Answered && passed < min(q.served(), j.runEnd()) && q.served() > j.dueBy(passed) {
 				j.count(scenario.LostPlaces, "%v waited from %v to %v, and the later %v had an offer at %v", q.call, q.Answered, q.served(), later.call, passed)
 				break
 			}
+		}
+	}
+}
+
+// runEnd is when every caller begins to hang up. No time is judged after that, but the order still is.
+func (j *judge) runEnd() trace.Time { return j.runStart.Add(j.scenario.Run.Duration()) }
+
+// judgeKept wants an idle agent for each caller who is passed, however briefly.
+func (j *judge) judgeKept(line []queuer, agents []int, desks map[int][]offer) {
+	for _, q := range line {
+		if len(q.offers) == 0 {
+			continue
+		}
+		at, passed, idle := q.served(), 0, 0
+		for _, other := range line {
+			if other.Answered < q.Started && other.served() > at {
+				passed++
+			}
+		}
+		for _, agent := range agents {
+			if idle < passed && !slices.ContainsFunc(desks[agent], func(o offer) bool { return o.Invited <= at && at < o.Ended }) {
+				idle++
+			}
+		}
+		if passed > idle && !j.unlimited(q.Answered, at) {
+			j.count(scenario.LostPlaces, "%v had an offer at %v before %d earlier callers, with %d agents idle", q.call, at, passed, idle)
 		}
 	}
 }
@@ -178,7 +205,7 @@ func (j *judge) judgeOffers(desks map[int][]offer) {
 					j.count(scenario.DoubleOffers, "%v rang %v at %v, which had %v until %v", o.caller, o.end, o.Invited, last.caller, last.Ended)
 				}
 			}
-			if last = o; o.ready < j.runStart || o.Invited > j.runStart.Add(j.scenario.Run.Duration()) || j.unlimited(o.ready, o.Invited) {
+			if last = o; o.ready < j.runStart || o.Invited > j.runEnd() || j.unlimited(o.ready, o.Invited) {
 				continue
 			}
 			delay := max(0, o.Invited.Sub(o.ready))

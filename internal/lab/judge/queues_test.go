@@ -46,6 +46,7 @@ func TestASoundQueuePasses(t *testing.T) {
 func init() {
 	broken = append(broken, []doctored{
 		{"caller overtaken", scenario.LostPlaces, func(y *story) { y.queue(45.1, 42.1) }},
+		{"caller overtaken as the run ends", scenario.LostPlaces, func(y *story) { y.queue(float64(y.scenario.Run)+4, float64(y.scenario.Run)+1) }},
 		{"wait begun anew", scenario.LostPlaces, func(y *story) { y.queue(44, 47).JoinedAt = wall(43) }},
 		{"wait cut short", scenario.LostPlaces, func(y *story) { y.queue(44, 47).WaitMS = 1000 }},
 		{"agent rung in a call", scenario.DoubleOffers, func(y *story) { y.queue(41.1, 44) }},

@@ -5,10 +5,10 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"stayline/internal/sip"
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
 )
 
 const (

@@ -243,7 +243,7 @@ func (p *phones) check(packet engine.Packet, header *rtp.Header) (sent int64, ok
 		data, _ = l.cipher.DecryptRTP(data, data, header) // A failure leaves nothing.
 	}
 	from := &p.ends[l.speaker]
-	if len(data) != headerSize+from.payloadSize || data[1] != from.payloadType {
+	if len(data) != headerSize+from.payloadSize || data[1]&0x7f != from.payloadType {
 		return 0, false
 	}
 	payload := data[headerSize:]

@@ -25,6 +25,8 @@ type table struct {
 
 const voiceStep = 512
 
+func voicesIn(code byte) int { return (int(g711.DecodeUlawFrame(code)) + voiceStep/2) / voiceStep }
+
 func (tb *table) seat(s *site, holder *server, mix media.Mix) *end {
 	e := s.answered(holder, func(spec *media.Spec) { spec.Mix = mix })
 	tb.ends = append(tb.ends, e)
@@ -43,7 +45,7 @@ func (tb *table) hears(wanted ...int) {
 		for i, e := range tb.ends {
 			last := -1
 			for data, _ := e.receive(time.Millisecond); data != nil; data, _ = e.receive(time.Millisecond) {
-				last = (int(g711.DecodeUlawFrame(data[len(data)-1])) + voiceStep/2) / voiceStep
+				last = voicesIn(data[len(data)-1])
 				tb.ever[i] |= last
 			}
 			all = all && last == wanted[i]
@@ -113,8 +115,11 @@ func TestARoomGoesOnAtWhoeverRelaysItsAddress(t *testing.T) {
 
 func TestOnlyTheAgentHearsAWhisper(t *testing.T) {
 	s, tb := newSite(t), &table{t: t}
-	x, y := s.server(), s.server()
+	store := &shelf{opened: make(chan struct{})}
+	close(store.opened)
+	x, y := s.server(), s.server(func(c *Config) { c.Files = store })
 	customer, agent, supervisor := tb.seat(s, x, roomAt(y, "a")), tb.seat(s, y, roomAt(y, "a")), tb.seat(s, x, roomAt(y, "a"))
+	agent.spec.Track = media.Track{File: "f", From: media.InstantOf(time.Now())}
 	connect(customer, agent)
 	set := func(e *end, speaks, hears media.MixChannels) {
 		e.spec.Mix.Speaks, e.spec.Mix.Hears = speaks, hears
@@ -129,6 +134,19 @@ func TestOnlyTheAgentHearsAWhisper(t *testing.T) {
 	if tb.ever[0] != 0b010 {
 		t.Errorf("the customer has heard %b", tb.ever[0])
 	}
+	eventually(t, "a recording of both ends", func() bool {
+		store.mu.Lock()
+		audio := bytes.Clone(store.audio)
+		store.mu.Unlock()
+		recorded := 0
+		for _, code := range audio {
+			recorded |= voicesIn(code)
+		}
+		if tb.hears(0b010, 0b101, 0b011); recorded > 0b011 {
+			t.Fatal("the recording has the whisper")
+		}
+		return recorded == 0b011
+	})
 	set(supervisor, media.Floor, media.Floor|media.Whisper)
 	tb.hears(0b110, 0b101, 0b011)
 }

@@ -15,7 +15,8 @@ type WebRTC struct {
 	Fingerprint webrtc.Fingerprint `cbor:"2,keyasint,omitempty"`
 	// Client says that the anchor begins the handshake.
 	Client bool `cbor:"3,keyasint,omitempty"`
-	// LastFlight goes with the keys, in base64. It is sent whenever the end repeats its own.
+	// Hello and LastFlight are those of the Handshake that was last saved.
+	Hello      string `cbor:"5,keyasint,omitempty"`
 	LastFlight string `cbor:"4,keyasint,omitempty"`
 }
 
@@ -28,11 +29,13 @@ func (w *WebRTC) Association() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Handshake is how a DTLS handshake has ended. The end gets its last flight only from a Spec, and so uses no key that an
-// heir would lack.
+// Handshake is how far a DTLS handshake has come. An anchor answers each of the end's flights only once it has been saved
+// and is in the Spec, so an heir can go on from any point. One with neither a Hello nor keys has failed.
 type Handshake struct {
 	Association uint64 `cbor:"1,keyasint"`
-	// SRTP is unset if the handshake has failed, or was begun with another holder.
-	SRTP       SRTP   `cbor:"2,keyasint,omitzero"`
+	// Hello is the end's ClientHello, in base64, until there are keys.
+	Hello string `cbor:"4,keyasint,omitempty"`
+	SRTP  SRTP   `cbor:"2,keyasint,omitzero"`
+	// LastFlight, in base64, is sent whenever the end repeats its own.
 	LastFlight string `cbor:"3,keyasint,omitempty"`
 }

@@ -101,6 +101,26 @@ func TestBrowserBehindNATTalksThroughEachFault(t *testing.T) {
 	})
 }
 
+func TestBrowserWhoseHandshakeMeetsACrashIsHeard(t *testing.T) {
+	withEachBrowser(t, config.ModeARP, func(s *site, m *model) {
+		ann, bob := s.newPhone(m, setup{server: 0}), s.newPhone(baresip, setup{server: 1})
+		filter := func(rules string) {
+			nettest.Must(s.t, s.net.Within(ann.host, func() error { return feed(rules, "nft", "-f", "-") }))
+		}
+		// The flight that begins with the browser's certificate is spoilt until the server is lost.
+		filter("table ip loss { chain out { type filter hook output priority 0; meta l4proto udp @th,64,8 22 @th,168,8 11 @th,64,8 set 99; }; }\n")
+		ann.say(ann.dial, ann.uri(bob.number()))
+		bob.rings()()
+		ann.expect("media is connecting")
+		time.Sleep(200 * time.Millisecond)
+		s.strikeHolder(ann, lose)
+		filter("delete table ip loss\n")
+		ann.talksWith(bob)
+		ann.hangUpOn(bob)
+		s.recorded(1)
+	})
+}
+
 func TestBrowsersCallEachOther(t *testing.T) {
 	withEachBrowser(t, config.ModeARP, func(s *site, m *model) {
 		ann, bob := s.newPhone(m, setup{server: 0}), s.newPhone(chromium, setup{server: 1, nat: true})
@@ -143,6 +163,9 @@ func TestBrowserHoldsACarrierThatCalledIt(t *testing.T) {
 		carrier.hearsMusic()
 		ann.say("resume")
 		carrier.talksWith(ann)
+		ann.say("restart")
+		ann.expect("ICE is restarted")
+		carrier.talksWith(ann)
 		ann.hangUpOn(carrier)
 		s.recorded(1)
 	})
@@ -165,7 +188,7 @@ func TestBrowserDialsThroughAMenu(t *testing.T) {
 		for calls, byInfo := range []bool{false, true} {
 			ann := s.newPhone(m, setup{server: 0, Info: byInfo})
 			ann.after(func() { ann.say(ann.dial, ann.uri("500")) }, "main")
-			s.strikeHolder(ann, lose)
+			s.takeOver(lose)
 			s.settled()
 			ann.enters("2", "sales")
 			ann.presses(bob.Extension)

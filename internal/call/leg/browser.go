@@ -14,7 +14,7 @@ const maxHandshakes = 3
 
 // DTLS is what has come of the handshakes with a browser. It spans all the end's anchors.
 type DTLS struct {
-	Agreed   *media.Handshake `cbor:"1,keyasint,omitempty"`
+	Saved    *media.Handshake `cbor:"1,keyasint,omitempty"`
 	Failures int              `cbor:"2,keyasint,omitempty"`
 }
 
@@ -36,30 +36,34 @@ func (l *Leg) webRTC() (w media.WebRTC) {
 	return w
 }
 
-func (d *DTLS) holdsFor(w *media.WebRTC) bool {
-	return d.Agreed != nil && d.Agreed.Association == w.Association()
-}
-
-// key gives a Spec the keys, if they have been agreed.
-func (d *DTLS) key(spec *media.Spec) {
-	if spec.SRTP = (media.SRTP{}); d.holdsFor(&spec.WebRTC) {
-		spec.SRTP, spec.WebRTC.LastFlight = d.Agreed.SRTP, d.Agreed.LastFlight
+// progress returns the zero Handshake if the saved one was between other certificates.
+func (d *DTLS) progress(w *media.WebRTC) (h media.Handshake) {
+	if d.Saved != nil && d.Saved.Association == w.Association() {
+		return *d.Saved
 	}
+	return h
 }
 
-// take acts on the end of a handshake. No holder can go on with another's, so the end is then offered a new certificate,
-// at which it starts again.
-func (d *DTLS) take(s Side, ended *media.Handshake) {
-	if ended == nil || s.State == Clearing {
+// key gives a Spec what has been saved of the handshake.
+func (d *DTLS) key(spec *media.Spec) {
+	saved := d.progress(&spec.WebRTC)
+	spec.SRTP, spec.WebRTC.Hello, spec.WebRTC.LastFlight = saved.SRTP, saved.Hello, saved.LastFlight
+}
+
+// take acts on an anchor's news of a handshake. No holder can go on with one that another began as the client. The end
+// is then offered a new certificate, at which it starts again.
+func (d *DTLS) take(s Side, news *media.Handshake) {
+	if news == nil || s.State == Clearing {
 		return
 	}
-	switch expected := s.webRTC(); {
-	case ended.Association != expected.Association() || d.holdsFor(&expected):
-	case ended.SRTP.Suite != "":
-		*d = DTLS{Agreed: ended}
+	expected := s.webRTC()
+	switch saved := d.progress(&expected); {
+	case news.Association != expected.Association() || saved.SRTP.Suite != "" || news.Hello != "" && saved.Hello != "":
+	case news.Hello != "" || news.SRTP.Suite != "":
+		*d = DTLS{Saved: news}
 		s.Note(Granted)
-	case s.State != Up: // It cannot be sent an offer yet, and the report is repeated.
-	case d.Failures+1 < maxHandshakes:
+	case s.State != Up: // It cannot be sent an offer or a BYE yet, and the report is repeated.
+	case expected.Client && d.Failures+1 < maxHandshakes:
 		d.Failures++
 		s.Session.RenewKey(s.Rand)
 		s.Audio.Learnt = media.Learnt{}

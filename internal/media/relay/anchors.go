@@ -130,7 +130,7 @@ func (r *Relay) Install(spec media.Spec) error {
 		openAnchors.Inc()
 		r.busy.set(a.at, true)
 	}
-	r.greet(a)
+	r.followHandshake(a)
 	r.answer(a, opens)
 	r.followTrack(a)
 	r.cue(a, music)
@@ -183,7 +183,6 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 	defer a.mu.Unlock()
 	a.stopAnswering()
 	a.stopTrack()
-	a.dropAttempt()
 	a.state, a.expires = next, r.now()+keep
 	if source, _ := a.latch.Source(); source.IsValid() {
 		r.speakers.Set(a.at, new(a.latch.Speakers()))

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"context"
-	"encoding/base64"
 	"net/netip"
 	"slices"
 
@@ -17,34 +15,21 @@ import (
 type browser struct {
 	responder webrtc.Responder
 	// checked holds the latest sources of good ICE checks. DTLS is taken only from these, and from the latched one.
-	checked [8]netip.AddrPort
-	attempt *attempt // Nil before a handshake, and once the Spec has keys.
-}
-
-// attempt is a handshake, from its first datagram until the call has acted on its end.
-type attempt struct {
-	*webrtc.Handshake
-	anchor *anchor
-	secret webrtc.Secret
-	client bool
-
-	to     netip.AddrPort
-	cancel context.CancelFunc // Nil until it runs.
-	ended  bool
-	agreed webrtc.Agreement // Zero if it has failed.
+	checked   [8]netip.AddrPort
+	handshake *handshake // Nil once the Spec has keys.
 }
 
 // expectBrowser comes before the anchor takes the Spec.
 func (a *anchor) expectBrowser(spec *media.Spec) {
 	was, now := &a.spec.WebRTC, &spec.WebRTC
 	if was.Secret != now.Secret {
-		a.dropAttempt()
 		if a.browser, a.latch = nil, (latch.Latch{}); now.On() {
 			a.browser = &browser{responder: webrtc.NewResponder(now.Secret)}
 		}
 	}
-	if was.Fingerprint != "" && was.Fingerprint != now.Fingerprint || was.Client != now.Client {
-		a.dropAttempt()
+	changed := was.Fingerprint != "" && was.Fingerprint != now.Fingerprint || was.Client != now.Client
+	if a.lacksKeys() && (changed || a.browser.handshake == nil) {
+		a.browser.handshake = &handshake{anchor: a}
 	}
 	a.urgent = a.urgent || was.Fingerprint != now.Fingerprint // A handshake may have waited for it.
 	// A browser takes any number of SSRCs, but gives a page only the audio of the newest. So none is used twice.
@@ -53,49 +38,21 @@ func (a *anchor) expectBrowser(spec *media.Spec) {
 	}
 }
 
-func (a *anchor) dropAttempt() {
-	if b := a.browser; b != nil && b.attempt != nil {
-		if b.attempt.cancel != nil {
-			b.attempt.cancel()
-		}
-		b.attempt = nil
-	}
-}
-
 // lacksKeys reports whether the end is a browser with which no audio may pass yet.
 func (a *anchor) lacksKeys() bool { return a.srtp == nil && a.browser != nil }
 
-// greet follows each Install. It ends a handshake whose keys have been saved, or begins one that is ours to begin.
-func (r *Relay) greet(a *anchor) {
+// followHandshake follows each Install.
+func (r *Relay) followHandshake(a *anchor) {
 	if !a.spec.WebRTC.On() {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if try := a.browser.attempt; try != nil && a.srtp != nil {
-		r.handshakes.send(a.lastFlight(nil, try.to))
-		a.dropAttempt()
-	}
-	a.beginAsClient(&r.handshakes)
-}
-
-func (a *anchor) lastFlight(buffer []byte, to netip.AddrPort) engine.Packet {
-	flight, _ := base64.StdEncoding.AppendDecode(buffer, []byte(a.spec.WebRTC.LastFlight)) // An anchor encoded it.
-	return engine.Packet{Local: a.at, Remote: to, Data: flight}
-}
-
-func (a *anchor) beginAsClient(all *handshakes) {
-	if source, _ := a.latch.Source(); a.spec.WebRTC.Client && a.srtp == nil && a.browser.attempt == nil && source.IsValid() {
-		a.begin(all, source)
-	}
-}
-
-func (a *anchor) begin(all *handshakes, to netip.AddrPort) {
-	try := &attempt{Handshake: webrtc.NewHandshake(webrtc.GCM, webrtc.CounterMode), anchor: a, secret: a.spec.WebRTC.Secret, client: a.spec.WebRTC.Client, to: to}
-	select {
-	case all.begun <- try:
-		a.browser.attempt = try
-	default:
+	if b := a.browser; a.srtp == nil {
+		b.handshake.advance(r)
+	} else if b.handshake != nil {
+		b.handshake.send(r, decoded(nil, a.spec.WebRTC.LastFlight))
+		b.handshake = nil
 	}
 }
 
@@ -129,7 +86,9 @@ func (a *anchor) answerCheck(e *link.Entry, w *worker) []byte {
 	}
 	a.latch.Checked(e.From, nominates, w.now)
 	a.learn(w.now)
-	a.beginAsClient(&w.relay.handshakes)
+	if b.handshake != nil {
+		b.handshake.advance(w.relay)
+	}
 	return response
 }
 
@@ -138,33 +97,17 @@ func (a *anchor) takeDTLS(e *link.Entry, w *worker) (reply []byte) {
 	switch source, _ := a.latch.Source(); {
 	case e.From != source && !slices.Contains(b.checked[:], e.From):
 		strangers.Inc()
-		return nil
-	case b.attempt != nil || !webrtc.InHandshake(e.Data):
-	case a.srtp != nil:
-		return a.lastFlight(w.plain[:0], e.From).Data
-	case webrtc.Opens(e.Data):
-		a.begin(&w.relay.handshakes, e.From)
-	default: // The end goes on with one that it began with another holder.
-		b.attempt, a.hasNews = &attempt{ended: true}, true
-		handshakesEnded.WithLabelValues("interrupted").Inc()
-	}
-	if try := b.attempt; try != nil && !try.ended {
-		try.to = e.From
-		try.Take(e.Data)
+	case b.handshake != nil:
+		return b.handshake.take(w.relay, e.Data, e.From)
+	case webrtc.InHandshake(e.Data):
+		return decoded(w.plain[:0], a.spec.WebRTC.LastFlight)
 	}
 	return nil
 }
 
-// handshakeNews returns the end of a handshake on which the call has yet to act, if there is one.
 func (a *anchor) handshakeNews() *media.Handshake {
-	expected := &a.spec.WebRTC
-	if a.browser == nil || a.browser.attempt == nil || !a.browser.attempt.ended || expected.Fingerprint == "" {
+	if !a.lacksKeys() {
 		return nil
 	}
-	news := &media.Handshake{Association: expected.Association()}
-	if agreed := &a.browser.attempt.agreed; expected.Fingerprint.Names(agreed.Certificate) {
-		news.SRTP = media.SRTP{Suite: agreed.Suite, RemoteKey: agreed.RemoteKey, LocalKey: agreed.LocalKey}
-		news.LastFlight = base64.StdEncoding.EncodeToString(agreed.LastFlight)
-	}
-	return news
+	return a.browser.handshake.news()
 }

@@ -17,7 +17,7 @@ import (
 
 const anchorSecret, browserSecret webrtc.Secret = "anchor", "browser"
 
-// browserCall has a browser at the first of two servers. Its packets come from another address than its signalling.
+// browserCall has a browser at the first of three servers. Its packets come from another address than its signalling.
 type browserCall struct {
 	*site
 	browser, phone *end
@@ -25,7 +25,7 @@ type browserCall struct {
 
 func newBrowserCall(t *testing.T, expected media.WebRTC) *browserCall {
 	c := &browserCall{site: newSteppedSite(t)}
-	holder, _ := c.server(), c.server()
+	holder, _, _ := c.server(), c.server(), c.server()
 	expected.Secret = anchorSecret
 	c.browser, c.phone = c.call(holder, holder, func(a, _ *media.Spec) {
 		a.Remote, a.RemoteRTCP, a.SignalIP, a.WebRTC = netip.AddrPort{}, netip.AddrPort{}, c.ip(200), expected
@@ -51,21 +51,34 @@ func (c *browserCall) isAnswered(p port) {
 
 // shake plays the browser's side until the test calls finish.
 func (c *browserCall) shake() (finish func() webrtc.Agreement) {
-	b, h := c.browser, webrtc.NewHandshake(webrtc.GCM)
-	anchor, client, agreed := b.spec.Anchor, !b.spec.WebRTC.Client, make(chan webrtc.Agreement, 1)
+	b, client := c.browser, webrtc.NewClient()
+	anchor, take, agreed := b.spec.Anchor, client.Take, make(chan webrtc.Agreement, 1)
 	ctx, stop := context.WithCancel(c.t.Context())
 	b.send(iceCheck(anchorSecret), anchor)
-	go func() {
-		defer stop()
-		result, _ := h.Run(ctx, browserSecret, client, func(data []byte) { b.send(data, anchor) })
-		b.send(result.LastFlight, anchor)
-		agreed <- result
-	}()
+	if b.spec.WebRTC.Client {
+		var flights webrtc.Flights
+		take = func(datagram []byte) {
+			if flights.Take(datagram) {
+				b.send(must(webrtc.NewServer(browserSecret, flights.Hello())).Greeting, anchor)
+			} else if flights.Complete() {
+				result := must(must(webrtc.NewServer(browserSecret, flights.Hello())).Finish(&flights))
+				b.send(result.LastFlight, anchor)
+				agreed <- result
+				stop()
+			}
+		}
+	} else {
+		go func() {
+			defer stop()
+			result, _ := client.Run(ctx, browserSecret, func(data []byte) { b.send(data, anchor) })
+			agreed <- result
+		}()
+	}
 	read := make(chan struct{})
 	go func() {
 		for ctx.Err() == nil {
 			if data, _ := b.receive(10 * tick); webrtc.IsDTLS(data) {
-				h.Take(data)
+				take(data)
 			}
 		}
 		close(read)
@@ -82,9 +95,26 @@ func (c *browserCall) shake() (finish func() webrtc.Agreement) {
 	}
 }
 
+// outcome plays the call's owner until the handshake has ended.
 func (c *browserCall) outcome() media.Report {
 	b := c.browser
-	return b.holder.reported(c.t, b.spec.Anchor, func(r media.Report) bool { return r.Handshake != nil })
+	if !b.spec.WebRTC.Client && b.spec.WebRTC.Hello == "" {
+		first := b.holder.reported(c.t, b.spec.Anchor, func(r media.Report) bool { return r.Handshake != nil })
+		b.spec.WebRTC.Hello, b.spec.Learnt = first.Handshake.Hello, first.Learnt
+		b.install()
+	}
+	return b.holder.reported(c.t, b.spec.Anchor, func(r media.Report) bool { return r.Handshake != nil && r.Handshake.Hello == "" })
+}
+
+// crash gives the call to the next server.
+func (c *browserCall) crash() {
+	lost := c.all[0]
+	lost.Close()
+	c.all, c.clock.relays = c.all[1:], c.clock.relays[1:]
+	c.change(fence(lost))
+	c.change(move(c.browser.spec.Anchor.Addr(), c.all[0], false))
+	c.browser.reopenAt(c.all[0])
+	c.phone.reopenAt(c.all[0])
 }
 
 func (c *browserCall) talks(agreed webrtc.Agreement) {
@@ -112,14 +142,13 @@ func TestABrowserTalksThroughAnHeirThatHasOnlyTheSpec(t *testing.T) {
 			t.Parallel()
 			c := newBrowserCall(t, media.WebRTC{Fingerprint: browserSecret.Fingerprint(), Client: client})
 			b, finish := c.browser, c.shake()
+			if !client {
+				c.outcome()
+				c.crash() // Before the keys are saved.
+			}
 			report := c.outcome()
 			b.spec.SRTP, b.spec.WebRTC.LastFlight, b.spec.Learnt = report.Handshake.SRTP, report.Handshake.LastFlight, report.Learnt
-			c.all[0].Close() // Before it could send a last flight.
-			c.clock.relays = c.clock.relays[1:]
-			c.change(fence(c.all[0]), c.all[1])
-			c.change(move(c.all[0].ip, c.all[1], false), c.all[1])
-			b.reopenAt(c.all[1])
-			c.phone.reopenAt(c.all[1])
+			c.crash() // Before a last flight is sent.
 			agreed := finish()
 			c.talks(agreed)
 			c.isAnswered(b.port)
@@ -141,22 +170,22 @@ func TestNothingPassesWithoutACheckAndKeys(t *testing.T) {
 	c.clock.drops(c.phone, b)
 
 	neighbour := listen(t, b.at().Addr())
-	neighbour.send(laterFlight, b.spec.Anchor)
+	neighbour.send(spoiler, b.spec.Anchor)
 	c.clock.pass(tick)
 	if c.shake(); c.outcome().Handshake.SRTP.Suite == "" {
 		t.Error("a neighbour has spoilt the handshake")
 	}
 }
 
-// laterFlight begins as a client's Certificate does.
-var laterFlight = []byte("\x16\xfe\xfd\x00\x00\x00\x00\x00\x00\x00\x01\x00\x01\x0b")
+// spoiler is an empty ClientHello.
+var spoiler = []byte{22, 0xfe, 0xfd, 12: 12, 1, 24: 0}
 
 func TestAHandshakeThatCannotBeUsedIsReportedWithoutKeys(t *testing.T) {
 	for name, play := range map[string]func(*browserCall){
 		"another certificate": func(c *browserCall) { c.shake() },
-		"begun with another holder": func(c *browserCall) {
+		"a bad ClientHello": func(c *browserCall) {
 			c.isAnswered(c.browser.port)
-			c.browser.send(laterFlight, c.browser.spec.Anchor)
+			c.browser.send(spoiler, c.browser.spec.Anchor)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,33 +1,42 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
+	"net/netip"
 	"sync"
 
+	"stayline/internal/media"
 	"stayline/internal/media/engine"
+	"stayline/internal/media/webrtc"
 )
 
-// handshakes runs browsers' DTLS away from the audio threads. An anchor has one at most. What does not fit a queue is
-// dropped, and DTLS repeats it.
+// handshake is an anchor's DTLS, until its Spec has the keys. It is under the anchor's lock.
+type handshake struct {
+	anchor *anchor
+	from   netip.AddrPort // Of the end's last datagram.
+	// A server has flights and, once its Spec has the ClientHello, a server. A client has neither.
+	flights webrtc.Flights
+	server  *webrtc.Server
+	client  *webrtc.Client
+
+	busy, ended bool
+	agreed      webrtc.Agreement // Zero if it has failed.
+}
+
+// handshakes does DTLS's cryptography away from the audio threads, one job of an anchor at a time. What does not fit a
+// queue is dropped, and the end's next datagram brings it again.
 type handshakes struct {
-	begun chan *attempt
-	out   chan engine.Packet
+	jobs chan func(context.Context)
+	out  chan engine.Packet
 }
 
 func newHandshakes() handshakes {
-	return handshakes{make(chan *attempt, 4096), make(chan engine.Packet, 4096)}
+	return handshakes{make(chan func(context.Context), 8192), make(chan engine.Packet, 8192)}
 }
 
-func (h *handshakes) send(p engine.Packet) {
-	if len(p.Data) > 0 {
-		select {
-		case h.out <- p:
-		default:
-		}
-	}
-}
-
-// shakeHands owns the handshakes' goroutines, and sends for them.
+// shakeHands owns the jobs' goroutines, and sends for them.
 func (r *Relay) shakeHands(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -36,8 +45,8 @@ func (r *Relay) shakeHands(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case try := <-r.handshakes.begun:
-			running.Go(func() { r.contain(func() { r.shake(ctx, try) }) })
+		case job := <-r.handshakes.jobs:
+			running.Go(func() { r.contain(func() { job(ctx) }) })
 		case p := <-r.handshakes.out:
 			w := sender()
 			w.begin()
@@ -50,36 +59,122 @@ func (r *Relay) shakeHands(ctx context.Context) {
 	}
 }
 
-func (r *Relay) shake(ctx context.Context, try *attempt) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	a := try.anchor
-	if !try.ifWanted(func() { try.cancel = cancel }) {
-		return
+// take returns the reply to a datagram, if that is known already.
+func (h *handshake) take(r *Relay, datagram []byte, from netip.AddrPort) []byte {
+	if h.from = from; h.client != nil {
+		h.client.Take(datagram)
+	} else if h.flights.Take(datagram) && h.server != nil {
+		return h.server.Greeting
 	}
-	agreed, err := try.Run(ctx, try.secret, try.client, func(datagram []byte) {
-		try.ifWanted(func() { r.handshakes.send(engine.Packet{Local: a.at, Remote: try.to, Data: datagram}) })
-	})
-	try.ifWanted(func() {
-		try.ended, try.agreed, a.hasNews, a.urgent = true, agreed, true, true
-		r.announce(a)
-		if err != nil {
-			handshakesEnded.WithLabelValues("failed").Inc()
-			r.config.Log.Debug("a DTLS handshake failed", "call", a.spec.Call, "error", err)
-		} else {
-			handshakesEnded.WithLabelValues("completed").Inc()
+	h.advance(r)
+	return nil
+}
+
+// advance follows each datagram, check and Install.
+func (h *handshake) advance(r *Relay) {
+	a := h.anchor
+	switch spec := a.spec.WebRTC; {
+	case h.busy || h.ended:
+	case spec.Client:
+		if h.target().IsValid() {
+			h.runClient(r, spec.Secret)
 		}
+	case spec.Hello == "":
+		a.hasNews = a.hasNews || h.flights.Hello() != nil
+	case h.server == nil:
+		h.begin(r, func(context.Context) { h.greet(r, &spec) })
+	case h.flights.Complete():
+		server, flights := h.server, h.flights
+		h.begin(r, func(context.Context) {
+			agreed, err := server.Finish(&flights)
+			h.ifWanted(func() { h.end(r, agreed, err) })
+		})
+	}
+}
+
+func (h *handshake) begin(r *Relay, job func(context.Context)) {
+	select {
+	case r.handshakes.jobs <- job:
+		h.busy = true
+	default:
+	}
+}
+
+func (h *handshake) runClient(r *Relay, secret webrtc.Secret) {
+	client := webrtc.NewClient()
+	h.client = client
+	h.begin(r, func(ctx context.Context) {
+		agreed, err := client.Run(ctx, secret, func(datagram []byte) { h.ifWanted(func() { h.send(r, datagram) }) })
+		h.ifWanted(func() { h.end(r, agreed, err) })
 	})
 }
 
-// ifWanted does the work under the anchor's lock, unless the anchor has dropped the attempt.
-func (try *attempt) ifWanted(work func()) bool {
-	a := try.anchor
+// greet is a job.
+func (h *handshake) greet(r *Relay, spec *media.WebRTC) {
+	server, err := webrtc.NewServer(spec.Secret, decoded(nil, spec.Hello))
+	h.ifWanted(func() {
+		if err != nil {
+			h.end(r, webrtc.Agreement{}, err)
+			return
+		}
+		h.server, h.busy = server, false
+		h.send(r, server.Greeting)
+		h.advance(r)
+	})
+}
+
+func (h *handshake) end(r *Relay, agreed webrtc.Agreement, err error) {
+	a := h.anchor
+	h.ended, h.agreed, a.hasNews, a.urgent = true, agreed, true, true
+	if r.announce(a); err != nil {
+		handshakesEnded.WithLabelValues("failed").Inc()
+		r.config.Log.Info("a DTLS handshake failed", "call", a.spec.Call, "error", err)
+	} else {
+		handshakesEnded.WithLabelValues("completed").Inc()
+	}
+}
+
+// ifWanted is for a job. It does the work under the anchor's lock, unless the anchor has dropped the handshake.
+func (h *handshake) ifWanted(work func()) {
+	a := h.anchor
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	wanted := a.browser != nil && a.browser.attempt == try
-	if wanted {
+	if a.browser != nil && a.browser.handshake == h {
 		work()
 	}
-	return wanted
+}
+
+func (h *handshake) target() netip.AddrPort {
+	source, _ := h.anchor.latch.Source()
+	return cmp.Or(h.from, source)
+}
+
+func (h *handshake) send(r *Relay, datagram []byte) {
+	if to := h.target(); to.IsValid() && len(datagram) > 0 && h.anchor.state == installed {
+		select {
+		case r.handshakes.out <- engine.Packet{Local: h.anchor.at, Remote: to, Data: datagram}:
+		default:
+		}
+	}
+}
+
+// news returns what the call has yet to save or act on, if anything.
+func (h *handshake) news() *media.Handshake {
+	spec, agreed, encode := &h.anchor.spec.WebRTC, &h.agreed, base64.StdEncoding.EncodeToString
+	if spec.Fingerprint == "" || !h.ended && (spec.Hello != "" || h.flights.Hello() == nil) {
+		return nil
+	}
+	news := &media.Handshake{Association: spec.Association()}
+	if !h.ended {
+		news.Hello = encode(h.flights.Hello())
+	} else if spec.Fingerprint.Names(agreed.Certificate) {
+		news.SRTP, news.LastFlight = media.SRTP{Suite: agreed.Suite, RemoteKey: agreed.RemoteKey, LocalKey: agreed.LocalKey}, encode(agreed.LastFlight)
+	}
+	return news
+}
+
+// decoded is for what news has encoded.
+func decoded(buffer []byte, text string) []byte {
+	data, _ := base64.StdEncoding.AppendDecode(buffer, []byte(text))
+	return data
 }

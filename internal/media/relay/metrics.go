@@ -24,7 +24,7 @@ var (
 	})
 	handshakesEnded = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "stayline_media_dtls_handshakes_total",
-		Help: "DTLS handshakes with browsers, by outcome: completed, failed, or interrupted by a move.",
+		Help: "DTLS handshakes with browsers, by outcome: completed or failed.",
 	}, []string{"outcome"})
 
 	badChecks = engine.Dropped.WithLabelValues("stun_refused")

@@ -48,11 +48,16 @@ func (s Secret) Credentials(generation string) (fragment, password string) {
 	return fragment, s.password(fragment)
 }
 
+// scalar is a private key on P-256.
+func (s Secret) scalar(purpose string) []byte {
+	scalar := s.derive(purpose)
+	scalar[0] = scalar[0]&0x3f | 0x40 // Above zero, and below the curve's order.
+	return scalar
+}
+
 // certificate is the same each time, since it is signed without randomness (RFC 6979). Nothing in it can fail.
 func (s Secret) certificate() tls.Certificate {
-	scalar := s.derive("key")
-	scalar[0] = scalar[0]&0x3f | 0x40 // Above zero, and below the curve's order.
-	key, _ := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar)
+	key, _ := ecdsa.ParseRawPrivateKey(elliptic.P256(), s.scalar("key"))
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "WebRTC"},
 		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),

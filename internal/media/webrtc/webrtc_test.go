@@ -2,13 +2,9 @@ package webrtc
 
 import (
 	"bytes"
-	"context"
 	"net/netip"
 	"slices"
-	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/pion/stun/v4"
 )
@@ -62,91 +58,6 @@ func FuzzChecks(f *testing.F) {
 			t.Errorf("%d bytes are answered with %d", len(data), len(response))
 		}
 	})
-}
-
-// shake runs both sides on the virtual clock. Each of the client's datagrams passes through tamper.
-func shake(t *testing.T, tamper func([]byte) []byte, suites ...Suite) (server, client Agreement) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := NewHandshake(GCM, CounterMode), NewHandshake(suites...)
-		var done sync.WaitGroup
-		done.Go(func() { client, _ = far.Run(t.Context(), theirs, true, func(data []byte) { near.Take(tamper(data)) }) })
-		server, _ = near.Run(t.Context(), ours, false, far.Take)
-		if time.Sleep(time.Second); client.Suite != "" {
-			t.Error("the client has keys without the last flight")
-		}
-		far.Take(server.LastFlight)
-		done.Wait()
-	})
-	return server, client
-}
-
-func TestTheClientHasTheKeysOnlyOnceItIsSentTheLastFlight(t *testing.T) {
-	for want, suites := range map[string][]Suite{"AEAD_AES_128_GCM": {CounterMode, GCM}, "AES_CM_128_HMAC_SHA1_80": {CounterMode}} {
-		sent := 0
-		server, client := shake(t, func(data []byte) []byte {
-			if sent++; !InHandshake(data) || Opens(data) != (sent <= 2) {
-				t.Errorf("datagram %d is misjudged", sent)
-			}
-			return data[:len(data)*(1-sent%2)] // Every other one is lost.
-		}, suites...)
-		if server.Suite != want || client.LocalKey != server.RemoteKey || client.RemoteKey != server.LocalKey || server.LocalKey == server.RemoteKey ||
-			!theirs.Fingerprint().Names(server.Certificate) || ours.Fingerprint().Names(server.Certificate) || !ours.Fingerprint().Names(client.Certificate) {
-			t.Errorf("%+v\n%+v", server, client)
-		}
-	}
-}
-
-func TestAFloodEndsAHandshakeAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h, began := NewHandshake(GCM), time.Now()
-		ctx, stop := context.WithCancel(t.Context())
-		var flood sync.WaitGroup
-		flood.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-				h.Take([]byte("\x16\xfe\xfd\x00\x01\x00\x00\x00\x00\x00\x01\x00\x01x"))
-			}
-		})
-		if _, err := h.Run(ctx, ours, false, func([]byte) {}); err == nil || time.Since(began) > 2*maxDatagrams*time.Millisecond {
-			t.Errorf("%v after %v", err, time.Since(began))
-		}
-		stop()
-		flood.Wait()
-	})
-}
-
-// FuzzHandshake overwrites some of what the client sends. No goroutine may panic or be left.
-func FuzzHandshake(f *testing.F) {
-	for _, at := range []uint16{0, 11, 14, 22, 60, 200, 500} {
-		f.Add(at, []byte{0xff, 0xff})
-	}
-	f.Fuzz(func(t *testing.T, at uint16, patch []byte) {
-		left := int(at)
-		server, client := shake(t, func(data []byte) []byte {
-			if left >= 0 && left < len(data) {
-				copy(data[left:], patch)
-			}
-			left -= len(data)
-			Opens(data)
-			return data
-		}, GCM)
-		if client.Suite != "" && client.LocalKey != server.RemoteKey {
-			t.Error("the two sides have different keys")
-		}
-	})
-}
-
-// BenchmarkHandshake times both sides.
-func BenchmarkHandshake(b *testing.B) {
-	for b.Loop() {
-		near, far := NewHandshake(GCM), NewHandshake(GCM)
-		go func() {
-			agreed, _ := near.Run(b.Context(), ours, false, far.Take)
-			far.Take(agreed.LastFlight)
-		}()
-		if _, err := far.Run(b.Context(), theirs, true, near.Take); err != nil {
-			b.Fatal(err)
-		}
-	}
 }
 
 func BenchmarkFingerprint(b *testing.B) {

@@ -26,7 +26,7 @@ type Crypto struct {
 // NewKey makes a key for a suite.
 func NewKey(suite string, random *rand.Rand) string {
 	if suite == DTLS {
-		suite = DefaultSuite
+		return DTLS + NewKey(DefaultSuite, random) // See NamesSuite.
 	}
 	key := make([]byte, keyLengths[suite])
 	for i := range key {

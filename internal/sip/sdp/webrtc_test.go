@@ -2,6 +2,7 @@ package sdp
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"strings"
 	"testing"
@@ -51,5 +52,12 @@ func TestDTLSThatALiteAgentCannotServeIsRefused(t *testing.T) {
 		if _, err := Parse([]byte(strings.Replace(browserOffer, change[0], change[1], 1))); !errors.Is(err, ErrNoAudio) {
 			t.Errorf("%q: %v", change, err)
 		}
+	}
+}
+
+// An anchor's Spec has the secret before it has a suite.
+func TestWhateverHoldsASecretIsSealed(t *testing.T) {
+	if secret := NewKey(DTLS, rand.New(rand.NewPCG(1, 1))); !NamesSuite([]byte(secret)) || len(secret) < len(DTLS)+40 {
+		t.Error(secret)
 	}
 }

@@ -10,10 +10,12 @@ import { buffer } from 'node:stream/consumers';
 const settings = JSON.parse(fs.readFileSync('phone.json'));
 const files = { '/': new URL('browser.html', import.meta.url), '/jssip.js': settings.JsSIP, '/phone.json': 'phone.json' };
 
+const commands = [];
+readline.createInterface(process.stdin).on('line', line => commands.push(line));
+
 const server = http.createServer(async (request, response) => {
   if (request.url === '/commands') {
-    response.writeHead(200, { 'Content-Type': 'text/event-stream' }).flushHeaders();
-    readline.createInterface(process.stdin).on('line', line => response.write(`data: ${line}\n\n`));
+    response.end(JSON.stringify(commands.splice(0)));
   } else if (request.url === '/log') {
     console.log(new Date().toISOString(), String(await buffer(request)));
     response.end();
@@ -26,6 +28,7 @@ const server = http.createServer(async (request, response) => {
   }
 });
 
+const stdio = ['ignore', 'ignore', fs.openSync('browser.log', 'a')];
 const options = {
   chromium: () => [
     '--headless', '--user-data-dir=profile', '--disable-gpu', '--disable-quic', '--no-first-run', '--disable-background-networking',
@@ -40,7 +43,7 @@ const options = {
     const fingerprint = new X509Certificate(fs.readFileSync(settings.Certificate)).fingerprint256;
     // Firefox processes no audio without a device.
     const socket = `/proc/${process.pid}/cwd/pulse`; // The folder's own name is too long for a socket.
-    spawn('pulseaudio', ['-n', '--exit-idle-time=-1', '--realtime=no', '--high-priority=no', '-L', 'module-null-sink', '-L', `module-native-protocol-unix socket=${socket}`], { stdio: 'ignore' });
+    spawn('pulseaudio', ['-n', '--log-level=error', '--exit-idle-time=-1', '--realtime=no', '--high-priority=no', '-L', 'module-null-sink', '-L', `module-native-protocol-unix socket=${socket}`], { stdio });
     process.env.PULSE_SERVER = `unix:${socket}`;
     fs.mkdirSync('profile');
     fs.writeFileSync('profile/user.js', Object.entries(preferences).map(([name, value]) => `user_pref("${name}", ${value});\n`).join(''));
@@ -50,6 +53,6 @@ const options = {
 };
 
 server.listen(0, '127.0.0.1', () => {
-  const program = process.argv[2], output = fs.openSync('browser.log', 'a');
-  spawn(program, [...options[program](), `http://127.0.0.1:${server.address().port}/`], { stdio: ['ignore', output, output] });
+  const program = process.argv[2];
+  spawn(program, [...options[program](), `http://127.0.0.1:${server.address().port}/`], { stdio });
 });

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -34,6 +35,17 @@ func (f findings) add(kind string, example ...any) {
 	if f.counts[kind]++; f.counts[kind] == 1 {
 		f.examples[kind] = fmt.Sprintf("%+v", example)
 	}
+}
+
+// err lists the findings after a heading, if there are any.
+func (f findings) err(text string) error {
+	if len(f.counts) == 0 {
+		return nil
+	}
+	for _, kind := range slices.Sorted(maps.Keys(f.counts)) {
+		text += fmt.Sprintf("\n%d %s, such as %s", f.counts[kind], kind, f.examples[kind])
+	}
+	return errors.New(text)
 }
 
 // audit wants one right record for each completed call, one for any other that was answered and is over, at most one for the rest, and no other whose Call-ID has the prefix.
@@ -79,13 +91,7 @@ func audit(ctx context.Context, client *api.Client, prefix string, made []outcom
 	}
 	takeovers, err := client.Takeovers(ctx)
 	text := fmt.Sprintf("%d records checked, %d calls still up, %d takeovers", checked, len(live), len(takeovers))
-	for _, kind := range slices.Sorted(maps.Keys(found.counts)) {
-		text += fmt.Sprintf("\n%d %s, such as %s", found.counts[kind], kind, found.examples[kind])
-	}
-	if len(found.counts) > 0 {
-		return "", fmt.Errorf("%s", text)
-	}
-	return text, err
+	return text, errors.Join(err, found.err(text))
 }
 
 // eachRecord calls each for every record of the cluster, one at a time. Most ended after since.

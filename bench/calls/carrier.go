@@ -3,10 +3,7 @@ package main
 import (
 	"flag"
 	"fmt"
-	"net"
 	"net/netip"
-
-	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/lab/scenario"
 	"stayline/internal/provision/directory"
@@ -49,18 +46,18 @@ func (l layout) directory(population *scenario.Population, servers [][]netip.Add
 }
 
 // openCarrier gives a carrier one end of a call.
-func (t *town) openCarrier(conn *net.UDPConn, server netip.AddrPort, number, tag string) *end {
+func (t *town) openCarrier(conn *socket, server netip.AddrPort, number, tag string) *end {
 	e := &end{
 		Phone: scenario.Phone{Extension: number}, domain: "carrier.example", tag: tag, conn: conn, server: server, servers: t.servers,
-		inbox: make(chan sipgo.Message, inboxSize), abandoned: make(chan struct{}),
+		inbox: make(chan *message, inboxSize), abandoned: make(chan struct{}),
 	}
 	t.inboxes.Store(tag, e.inbox)
 	return e
 }
 
 // takeOutbound answers a call to a carrier. Its caller may be in another share, so a fault is counted by itself.
-func (t *town) takeOutbound(conn *net.UDPConn, from netip.AddrPort, invite *sipgo.Request) {
-	id := invite.CallID().Value()
+func (t *town) takeOutbound(conn *socket, from netip.AddrPort, invite *message) {
+	id := invite.header("Call-ID")
 	if t.deliver(id, invite) {
 		return
 	}

@@ -11,10 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// cpuTime is the user and system time of the sandbox's other processes, which are all the system's.
+// cpuTime is the user and system time of the sandbox's processes.
 type cpuTime struct {
 	servers time.Duration
 	members time.Duration // Of those that have nodes of their own, with their child processes.
+	phones  time.Duration // This process's.
 }
 
 func readCPU(sys system) (sum cpuTime) {
@@ -26,7 +27,9 @@ func readCPU(sys system) (sum cpuTime) {
 	for _, process := range processes {
 		stat, err := process.Stat()
 		switch spent := time.Duration(stat.CPUTime() * float64(time.Second)); {
-		case err != nil || process.PID == os.Getpid():
+		case err != nil:
+		case process.PID == os.Getpid():
+			sum.phones = spent
 		case slices.ContainsFunc(separate, func(cmd *exec.Cmd) bool { return cmd.Process.Pid == process.PID || cmd.Process.Pid == stat.PPID }):
 			sum.members += spent
 		default:
@@ -42,7 +45,7 @@ func (now cpuTime) perCall(before cpuTime, calls int) string {
 	if now.members > 0 {
 		text += fmt.Sprintf(" and %d at the members", (now.members-before.members).Microseconds()/int64(calls))
 	}
-	return text
+	return text + fmt.Sprintf(" (the phones: %d)", (now.phones-before.phones).Microseconds()/int64(calls))
 }
 
 // takeCores moves the first count cores of a set to a new one.

@@ -1,8 +1,9 @@
 // Command calls measures how many calls a second are set up and ended, and how long each takes to set up, on
-// a cluster of three servers and on the rival pair. Calls are challenged and carry SDP, but no audio is sent.
-// It is run from the repository's root. The rival needs root, Kamailio, rtpengine, Redis and keepalived.
+// a cluster of three servers and on the rival. Calls are challenged and carry SDP, but no audio is sent.
+// It is run from the repository's root. The rival is "tuned" for this, or is the "pair" that fails over. They need Kamailio
+// and rtpengine, and the pair also root, Redis and keepalived.
 //
-//	go build -o stayline ./cmd/stayline && go run ./bench/calls -binary ./stayline -cores 12
+//	go build -o stayline ./cmd/stayline && go run ./bench/calls -binary ./stayline -cores 6
 //
 // With -scenario bench/calls/provider.yaml -systems stayline most calls use trunks. With -cluster, several machines
 // play shares of the calls against a cluster that runs on others.
@@ -18,6 +19,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -30,12 +32,13 @@ import (
 var (
 	binary       = flag.String("binary", "stayline", "the program that the nodes run")
 	scenarioFile = flag.String("scenario", "bench/calls/phones.yaml", "the tenants and phones")
-	systemNames  = flag.String("systems", "stayline,rival", "what to measure")
-	coreCount    = flag.Int("cores", 12, "the cores that all of a system's servers have together; the phones get the rest")
+	systemNames  = flag.String("systems", "stayline,tuned", "what to measure")
+	coreCount    = flag.Int("cores", 6, "the cores that all of a system's servers have together; the phones get the rest")
 	memberCores  = flag.Int("member-cores", 0, "give the store three nodes of its own, on this many more cores, and count only the servers' CPU")
 	serverCount  = flag.Int("servers", 0, "the number of servers, in place of the scenario's")
-	rateList     = flag.String("rates", "250,500,1000,1500,2000,3000,4000,5000,6000,8000", "the calls a second to offer in turn, until one rate is not sustained")
+	rateList     = flag.String("rates", "500,1000,1500,2000,3000,4000,5000,6000,8000,10000,12000", "the calls a second to offer in turn, until one rate is not sustained")
 	period       = flag.Duration("for", 5*time.Second, "how long each rate is offered")
+	setupLimit   = flag.Duration("p99", 100*time.Millisecond, "the time in which 99% of calls must be set up, for a rate to count as sustained")
 	profiles     = flag.String("profiles", "", "a folder for a CPU profile of each node, over the first 30 s of each rate")
 	keep         = flag.Bool("keep", false, "keep the servers' files and logs")
 )
@@ -62,6 +65,7 @@ type system interface {
 
 func main() {
 	flag.Parse()
+	debug.SetGCPercent(400) // The phones' pauses would count as the system's.
 	if *nodeFile == "" {
 		sandbox.Main(measureAll)
 	} else if err := measureAll(context.Background()); err != nil {
@@ -92,12 +96,12 @@ func measureAll(ctx context.Context) error {
 		return err
 	}
 	ours := &cluster{servers: s.Servers, memberCores: takeCores(&cores.Phones, *memberCores)}
-	lan, err := network.New(ctx, network.Config{Sites: make([]int, s.Servers+members)})
+	lan, err := network.New(ctx, network.Config{Sites: make([]int, max(s.Servers+members, *coreCount))})
 	if err != nil {
 		return err
 	}
 	defer lan.Close()
-	systems := map[string]system{"stayline": ours, "rival": &rival{}}
+	systems := map[string]system{"stayline": ours, "pair": &rival{}, "tuned": &tuned{}}
 	for name := range strings.SplitSeq(*systemNames, ",") {
 		if systems[name] == nil {
 			return fmt.Errorf("no such system: %s", name)

@@ -60,8 +60,8 @@ func percentiles(outcomes []outcome) (p50, p99 time.Duration) {
 	return setups[len(setups)/2], setups[len(setups)*99/100]
 }
 
-// sustained means that no call failed, and that no queue grew until phones had to repeat themselves.
-func (s step) sustained() bool { return s.failed == 0 && s.p99 < txn.T1 }
+// sustained means that the phones kept up the rate, that no call failed, and that nearly all were set up in time.
+func (s step) sustained() bool { return s.late <= txn.T1 && s.failed == 0 && s.p99 < *setupLimit }
 
 func (s step) String() string {
 	text := fmt.Sprintf("%6d calls, set-up p50 %5.1f p99 %6.1f (worst tenth %.0f) ms", s.calls, s.p50.Seconds()*1000, s.p99.Seconds()*1000, s.worstP99.Seconds()*1000)

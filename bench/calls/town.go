@@ -1,20 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
 	"stayline/internal/lab/scenario"
-	"stayline/internal/sip"
 )
 
 const (
@@ -32,13 +29,13 @@ type town struct {
 	phones     [][]int // This share's, for each tenant.
 	servers    [][]netip.Addr
 	random     *rand.Rand
-	offices    []*net.UDPConn
-	trunks     []*net.UDPConn // From which carriers call.
-	sockets    []*net.UDPConn
+	offices    []*socket
+	trunks     []*socket // From which carriers call.
+	sockets    []*socket
 	readers    sync.WaitGroup
 	// carried counts the calls that came to this share's carriers, and carrierFaults those that went wrong there.
 	carried, carrierFaults atomic.Int64
-	// inboxes has a chan sipgo.Message for each end: by its tag, and for a callee also by its pairing.
+	// inboxes has a chan *message for each end: by its tag, and for a callee also by its pairing.
 	inboxes sync.Map
 	calls   int
 	// surge is the part of the calls that the largest tenant makes beyond its usual ones. extraTalk lengthens each call.
@@ -57,12 +54,13 @@ func openTown(population *scenario.Population, s *scenario.Scenario, servers [][
 	for i := where.share; i < len(population.Phones); i += where.shares {
 		t.phones[population.Phones[i].Tenant] = append(t.phones[population.Phones[i].Tenant], i)
 	}
-	listen := func(at netip.AddrPort, carrier bool) *net.UDPConn {
-		conn, failure := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(at))
+	listen := func(at netip.AddrPort, carrier bool) *socket {
+		udp, failure := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(at))
 		if failure != nil {
 			err = failure
 			return nil
 		}
+		conn := &socket{udp, at.Addr().String(), udp.LocalAddr().String()}
 		_ = conn.SetReadBuffer(4 << 20) // As far as the system allows.
 		t.sockets = append(t.sockets, conn)
 		t.readers.Go(func() { t.read(conn, carrier) })
@@ -94,7 +92,7 @@ func (t *town) faults() string {
 	return ""
 }
 
-func (t *town) read(conn *net.UDPConn, carrier bool) {
+func (t *town) read(conn *socket, carrier bool) {
 	buffer := make([]byte, 1<<16)
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(buffer)
@@ -102,32 +100,29 @@ func (t *town) read(conn *net.UDPConn, carrier bool) {
 			return
 		}
 		// What does not parse is as good as lost, and so fails its call.
-		switch message, _ := sip.Parse(slices.Clone(buffer[:n])); m := message.(type) {
-		case *sipgo.Response:
-			t.deliver(m.From().Params.GetOr("tag", ""), m)
-		case *sipgo.Request:
-			if m.IsInvite() && m.To().Params.Has("tag") { // After a takeover.
-				self := &end{conn: conn}
-				_, _ = conn.WriteToUDPAddrPort(respond(m, "200 OK", "", "Contact: <"+m.Recipient.String()+">\r\n", self.sdp()), from)
-				continue
-			}
-			if carrier && m.IsInvite() {
-				t.takeOutbound(conn, from, m)
-				continue
-			}
-			delivered := t.deliver(m.To().Params.GetOr("tag", pairing(m.From().Address.User, m.Recipient.User)), m)
-			if m.Method == sipgo.OPTIONS || m.Method == sipgo.BYE && !delivered {
+		switch m := readMessage(string(buffer[:n])); {
+		case m == nil:
+		case m.status != 0:
+			t.deliver(tagOf(m.from), m)
+		case m.method == "INVITE" && tagOf(m.to) != "": // After a takeover.
+			self := &end{conn: conn}
+			_, _ = conn.WriteToUDPAddrPort(respond(m, "200 OK", "", "Contact: <"+m.target+">\r\n", self.sdp()), from)
+		case m.method == "INVITE" && carrier:
+			t.takeOutbound(conn, from, m)
+		default:
+			delivered := t.deliver(cmp.Or(tagOf(m.to), pairing(userOf(m.from), userOf(m.target))), m)
+			if m.method == "OPTIONS" || m.method == "BYE" && !delivered {
 				_, _ = conn.WriteToUDPAddrPort(respond(m, "200 OK", "", "", ""), from)
 			}
 		}
 	}
 }
 
-func (t *town) deliver(key string, message sipgo.Message) bool {
+func (t *town) deliver(key string, m *message) bool {
 	inbox, found := t.inboxes.Load(key)
 	if found {
 		select {
-		case inbox.(chan sipgo.Message) <- message:
+		case inbox.(chan *message) <- m:
 		default:
 		}
 	}
@@ -139,7 +134,7 @@ func (t *town) open(index int, tag string) *end {
 	phone := t.population.Phones[index]
 	e := &end{
 		Phone: phone, domain: t.population.Tenants[phone.Tenant].Domain, tag: tag, conn: t.offices[index/t.shares%officeCount],
-		server: netip.AddrPortFrom(phone.Address(t.servers), sipPort), servers: t.servers, inbox: make(chan sipgo.Message, inboxSize),
+		server: netip.AddrPortFrom(phone.Address(t.servers), sipPort), servers: t.servers, inbox: make(chan *message, inboxSize),
 		abandoned: make(chan struct{}),
 	}
 	t.inboxes.Store(tag, e.inbox)

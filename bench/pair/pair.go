@@ -1,4 +1,5 @@
 // Package pair runs the rival: two servers, each with Kamailio, rtpengine, Redis and keepalived.
+// It also runs the first two alone, tuned for calls a second.
 package pair
 
 import (
@@ -6,14 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/vishvananda/netlink"
 
@@ -43,16 +40,14 @@ var Floating = active.ServiceAddress(0)
 
 // Pair is two servers, each with the four programs in its own namespace.
 type Pair struct {
-	lan      *network.Network
-	dir      string
-	programs [2]map[string]*exec.Cmd
-	mend     func() error // Undoes a cut that lasts to the end of the run.
+	servers
+	mend func() error // Undoes a cut that lasts to the end of the run.
 }
 
 // Start returns a pair to stop even if it fails.
 func Start(lan *network.Network, settings Profile, population *scenario.Population) (p *Pair, err error) {
-	p = &Pair{lan: lan, programs: [2]map[string]*exec.Cmd{{}, {}}}
-	if p.dir, err = os.MkdirTemp("", "stayline-rival-"); err != nil {
+	p = &Pair{}
+	if p.servers, err = newServers(lan, 2); err != nil {
 		return p, err
 	}
 	steps := []func(network.Host) error{
@@ -64,7 +59,7 @@ func Start(lan *network.Network, settings Profile, population *scenario.Populati
 			return errors.Join(p.start(h, "rtpengine", "--config-file=rtpengine.conf"), p.awaitPort(h, "127.0.0.1:2224"))
 		},
 		func(h network.Host) error {
-			return p.start(h, "kamailio", "-DD", "-E", "-m", "512", "-M", "16", "-f", "kamailio.cfg", "-Y", p.path(h), "-w", p.path(h))
+			return p.startKamailio(h, "-m", "512", "-M", "16")
 		},
 		func(h network.Host) error {
 			err := p.start(h, "keepalived", "-n", "-l", "-G", "-P", "-f", p.path(h, "keepalived.conf"), "-p", p.path(h, "keepalived.pid"), "-r", p.path(h, "vrrp.pid"))
@@ -82,10 +77,6 @@ func Start(lan *network.Network, settings Profile, population *scenario.Populati
 		}
 	}
 	return p, nil
-}
-
-func (p *Pair) path(h network.Host, names ...string) string {
-	return filepath.Join(append([]string{p.dir, fmt.Sprint("server", h)}, names...)...)
 }
 
 func (p *Pair) boot(h network.Host, settings Profile, population *scenario.Population) error {
@@ -114,44 +105,6 @@ func (p *Pair) boot(h network.Host, settings Profile, population *scenario.Popul
 	return errors.Join(append(errs, err, os.Chmod(p.path(h, "rtpengine-cli"), 0o700))...)
 }
 
-func (p *Pair) start(h network.Host, name string, args ...string) error {
-	log, err := os.Create(p.path(h, name+".log"))
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	command := exec.Command(name, args...)
-	command.Dir, command.Stdout, command.Stderr = p.path(h), log, log
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := p.lan.Start(h, command); err != nil {
-		return err
-	}
-	p.programs[h][name] = command
-	return nil
-}
-
-func (p *Pair) await(h network.Host, what string, ready func() error) error {
-	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(50 * time.Millisecond) {
-		err := p.lan.Within(h, ready)
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("waiting for %s on server %d (-keep keeps its logs): %w", what, h, err)
-		}
-	}
-}
-
-func (p *Pair) awaitPort(h network.Host, address string) error {
-	return p.await(h, address, func() error {
-		conn, err := net.Dial("tcp", address)
-		if err != nil {
-			return err
-		}
-		return conn.Close()
-	})
-}
-
 func holdsFloating() error {
 	addresses, err := netlink.AddrList(nil, netlink.FAMILY_V4)
 	if err == nil && !slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.Equal(Floating.AsSlice()) }) {
@@ -160,31 +113,11 @@ func holdsFloating() error {
 	return err
 }
 
-// signal reaches every process of a server.
-func (p *Pair) signal(h network.Host, signal syscall.Signal) {
-	for _, command := range p.programs[h] {
-		_ = syscall.Kill(-command.Process.Pid, signal) // It may have ended.
-	}
-}
-
 // Stop ends the programs, and removes their files unless told to keep them.
 func (p *Pair) Stop(keep bool) {
-	for h, programs := range p.programs {
-		p.signal(network.Host(h), syscall.SIGKILL)
-		for _, command := range programs {
-			_ = command.Wait() // It reports the kill.
+	if p.servers.Stop(keep); p.mend != nil {
+		if err := p.mend(); err != nil {
+			fmt.Fprintln(os.Stderr, err)
 		}
-	}
-	var err error
-	if p.mend != nil {
-		err = p.mend()
-	}
-	if keep {
-		fmt.Fprintln(os.Stderr, "kept", p.dir)
-	} else {
-		err = errors.Join(err, os.RemoveAll(p.dir))
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
 	}
 }

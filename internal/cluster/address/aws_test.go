@@ -35,7 +35,9 @@ func (e *ec2) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	describe := func(id string) {
 		fmt.Fprintf(w, "<DescribeNetworkInterfacesResponse><networkInterfaceSet><item><networkInterfaceId>%s</networkInterfaceId></item></networkInterfaceSet></DescribeNetworkInterfacesResponse>", id)
 	}
-	for6 := func(id string) bool { return r.FormValue("NetworkInterfaceId") == id && r.FormValue("Ipv6Addresses.1") == service6.String() }
+	for6 := func(id string) bool {
+		return r.FormValue("NetworkInterfaceId") == id && r.FormValue("Ipv6Addresses.1") == service6.String()
+	}
 	switch action := r.FormValue("Action"); {
 	case action == "DescribeNetworkInterfaces" && r.FormValue("Filter.1.Name") == "mac-address" && r.FormValue("Filter.1.Value.1") == e.mac:
 		e.lookups.Add(1)

@@ -228,8 +228,7 @@ func (w *world) connect(from *end, number string, to *end) (caller, callee *call
 func (w *world) anchorOf(c *calltest.Call) (media.Spec, bool) {
 	for _, h := range w.hosted {
 		for _, s := range h.anchors {
-			if s.Anchor == c.Server.Anchor && s.Remote == c.Audio && w.view.Reachable(s.Anchor.Addr()) &&
-				s.SRTP.LocalKey == c.Server.Key && (s.SRTP.RemoteKey == calltest.Key) == (c.Server.Key != "") {
+			if s.Anchor == c.Server.Anchor && w.view.Reachable(s.Anchor.Addr()) && w.keyedFor(c, &s) {
 				return s, c.State != calltest.Down
 			}
 		}

@@ -77,7 +77,8 @@ type world struct {
 	// others are the uses of each scope by calls elsewhere.
 	others map[call.Scope]int
 
-	books books
+	books      books
+	handshakes handshakes
 	// prompts has those that have begun, by the address at which their end takes audio.
 	prompts map[netip.AddrPort][]media.Prompt
 
@@ -518,7 +519,7 @@ func (w *world) listen() {
 	for _, h := range w.calls() {
 		for _, spec := range h.anchors {
 			a := w.hear(h, spec)
-			if flowing := w.now.Sub(a.heardAt) < media.StoppedAfter; a.flowing && !flowing || flowing && !a.greeted || !w.now.Before(a.reportAt) || w.tellOfPlayer(a, spec, &media.Report{}) {
+			if flowing := w.now.Sub(a.heardAt) < media.StoppedAfter; a.flowing && !flowing || flowing && !a.greeted || !w.now.Before(a.reportAt) || w.tellNews(a, spec, &media.Report{}) {
 				w.report(h, spec)
 			}
 		}
@@ -551,7 +552,7 @@ func (w *world) report(h *hosted, spec media.Spec) {
 		r.Packets, r.Lost, r.Jitter = 248, 2, 3*time.Millisecond
 	}
 	a.reportAt, a.flowing, a.greeted = w.now.Add(media.ReportEvery), r.Flowing(), r.Heard
-	switch steps, news := w.steps, w.tellOfPlayer(a, spec, &r); {
+	switch steps, news := w.steps, w.tellNews(a, spec, &r); {
 	case w.down || w.unreported:
 	case news && w.strikes(lostMessage):
 		w.steps++

@@ -2,7 +2,7 @@ package interop
 
 import (
 	"encoding/json"
-	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,7 +24,11 @@ func browser(program string) *model {
 	start := func(p *phone) {
 		var addresses []string
 		for i := range network.Host(servers) {
-			addresses = append(addresses, fmt.Sprint(((p.server+i)%servers).ServiceAddress(0), ":7443"))
+			ip := ((p.server + i) % servers).ServiceAddress(0)
+			if p.IPv6 {
+				ip = network.IPv6(ip)
+			}
+			addresses = append(addresses, netip.AddrPortFrom(ip, 7443).String())
 		}
 		settings, err := json.Marshal(map[string]any{
 			"Servers": addresses, "Certificate": p.Certificate, "Extension": p.Extension, "Domain": p.Domain, "Password": p.Password,
@@ -44,19 +48,24 @@ func browser(program string) *model {
 }
 
 func withEachBrowser(t *testing.T, mode config.AddressMode, test func(*site, *model)) {
+	withEachBrowserOn(t, mode, network.Config{}, test)
+}
+
+func withEachBrowserOn(t *testing.T, mode config.AddressMode, layout network.Config, test func(*site, *model)) {
 	if os.Getenv(jssipVariable) == "" {
 		t.Skip("it is part of `scripts/slow browsers`")
 	}
 	for program, m := range map[string]*model{"chromium": chromium, "firefox-esr": firefox} {
 		t.Run(program, func(t *testing.T) {
 			if isolated(t, program, "node", "baresip", "linphonec", "sipp", "nft", "ip") {
-				test(newSite(t, mode), m)
+				test(newSiteOn(t, mode, config.DefaultLease, layout), m)
 			}
 		})
 	}
 }
 
 // longestSilence returns the longest time for which the phone does not play the other's tone while something happens.
+// A browser conceals the start of a gap.
 func (p *phone) longestSilence(other *phone, during func()) (longest time.Duration) {
 	recorded := func() []byte {
 		audio, err := os.ReadFile(p.path(p.heard))
@@ -115,6 +124,17 @@ func TestBrowserWhoseHandshakeMeetsACrashIsHeard(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		s.strikeHolder(ann, lose)
 		filter("delete table ip loss\n")
+		ann.talksWith(bob)
+		ann.hangUpOn(bob)
+		s.recorded(1)
+	})
+}
+
+func TestBrowserOnIPv6CallsAPhoneOnIPv4(t *testing.T) {
+	withEachBrowserOn(t, config.ModeARP, network.Config{IPv6: true}, func(s *site, m *model) {
+		ann, bob := s.newPhone(m, setup{server: 0, IPv6: true}), s.newPhone(baresip, setup{server: 1})
+		ann.call(bob)
+		s.takeOver(lose)
 		ann.talksWith(bob)
 		ann.hangUpOn(bob)
 		s.recorded(1)

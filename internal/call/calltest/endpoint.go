@@ -43,6 +43,8 @@ type Endpoint struct {
 	// Codecs are "type name/rate", best first; PCMU and DTMF if there are none.
 	Codecs []string
 	SRTP   bool
+	// Setup is its role in DTLS, if that is not active.
+	Setup string
 	// Headers are lines for each INVITE and each 2xx to one.
 	Headers string
 	// Proxies are the URIs of record-routing proxies, from the server towards the endpoint.

@@ -1,6 +1,7 @@
 package calltest
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -9,18 +10,24 @@ import (
 	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
 )
 
 // Key is the SRTP key of every endpoint.
 const Key = "c2NyaXB0ZWQgZW5kcG9pbnQncyBzZWNyZXQga2V5"
 
+// Fingerprint is that of every endpoint on WebSocket.
+const Fingerprint = "sha-256 00:01:02:03:04:05:06:07:08:09:10:11:12:13:14:15:16:17:18:19:20:21:22:23:24:25:26:27:28:29:30:31"
+
 // Session is one of the server's descriptions.
 type Session struct {
-	Anchor    netip.AddrPort
-	Codecs    []string
-	Direction string
-	Key       string
-	Text      string
+	Anchor      netip.AddrPort
+	Codecs      []string
+	Direction   string
+	Key         string
+	Fingerprint string
+	Text        string
 
 	origin  string // Without the version.
 	version uint64
@@ -40,6 +47,8 @@ func parseSession(text string) Session {
 			s.Anchor, _ = netip.ParseAddrPort(net.JoinHostPort(ip, fields[1]))
 		case strings.HasPrefix(line, "a=rtpmap:"):
 			s.Codecs = append(s.Codecs, strings.TrimPrefix(line, "a=rtpmap:"))
+		case strings.HasPrefix(line, "a=fingerprint:"):
+			s.Fingerprint = strings.TrimPrefix(line, "a=fingerprint:")
 		case strings.HasPrefix(line, "a=crypto:"):
 			s.Key = strings.TrimPrefix(fields[2], "inline:")
 		case slices.Contains([]string{"a=sendrecv", "a=sendonly", "a=recvonly", "a=inactive"}, line):
@@ -113,6 +122,9 @@ func (c *Call) describe(offered []string) string {
 	family := "IP4 "
 	if c.Audio.Addr().Is6() {
 		family = "IP6 "
+	}
+	if c.e.Flow.Transport == sip.WSS {
+		profile, attributes = "UDP/TLS/RTP/SAVPF", attributes+"a=rtcp-mux\r\na=ice-ufrag:test\r\na=setup:"+cmp.Or(c.e.Setup, "active")+"\r\na=fingerprint:"+Fingerprint+"\r\n"
 	}
 	c.version++
 	return fmt.Sprintf("v=0\r\no=- 1 %d IN %s\r\ns=-\r\nc=IN %[2]s\r\nt=0 0\r\nm=audio %d %s%s\r\n%sa=%s\r\n",

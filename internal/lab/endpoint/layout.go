@@ -170,7 +170,7 @@ func (l *layout) audio() audio.Config {
 	const probes = 500
 	s := l.Scenario
 	calls := float64(s.ConcurrentCalls) * l.callWeight
-	config := audio.Config{Streams: int(2 * calls), Interface: l.Interface, Loss: s.Network.EndpointLoss}
+	config := audio.Config{Streams: int(2 * calls), Interface: l.Interface, Loss: s.Network.EndpointLoss, Browsers: s.Transports.WSS > 0}
 	config.IPv6 = slices.ContainsFunc(slices.Concat(l.Servers...), netip.Addr.Is6)
 	if l.only == nil {
 		config.Network = l.net

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"stayline/internal/base/priority"
 	"stayline/internal/media"
 	"stayline/internal/media/engine"
 	"stayline/internal/media/webrtc"
@@ -30,10 +31,18 @@ type handshake struct {
 type handshakes struct {
 	jobs chan func(context.Context)
 	out  chan engine.Packet
+	// cores keeps a crowd of browsers to a quarter of them, so that the call loop does not wait behind it.
+	cores chan struct{}
 }
 
 func newHandshakes() handshakes {
-	return handshakes{make(chan func(context.Context), 8192), make(chan engine.Packet, 8192)}
+	return handshakes{make(chan func(context.Context), 8192), make(chan engine.Packet, 8192), make(chan struct{}, max(1, priority.Cores/4))}
+}
+
+// takeCore returns the way to give it back.
+func (h *handshakes) takeCore() func() {
+	h.cores <- struct{}{}
+	return func() { <-h.cores }
 }
 
 // shakeHands owns the jobs' goroutines, and sends for them.
@@ -86,6 +95,7 @@ func (h *handshake) advance(r *Relay) {
 	case h.flights.Complete():
 		server, flights := h.server, h.flights
 		h.begin(r, func(context.Context) {
+			defer r.handshakes.takeCore()()
 			agreed, err := server.Finish(&flights)
 			h.ifWanted(func() { h.end(r, agreed, err) })
 		})
@@ -111,6 +121,7 @@ func (h *handshake) runClient(r *Relay, secret webrtc.Secret) {
 
 // greet is a job.
 func (h *handshake) greet(r *Relay, spec *media.WebRTC) {
+	defer r.handshakes.takeCore()()
 	server, err := webrtc.NewServer(spec.Secret, decoded(nil, spec.Hello))
 	h.ifWanted(func() {
 		if err != nil {

@@ -51,6 +51,8 @@ type Config struct {
 	Network netip.Prefix
 	// IPv6 says that some streams use it. The sockets then receive, and no ring does.
 	IPv6 bool
+	// Browsers makes room in the ring for DTLS.
+	Browsers bool
 	// RingSocket, if set, is one made for Ring, which the engine takes over.
 	RingSocket *os.File
 	Loss       float64 // Simulated, each way.
@@ -61,7 +63,7 @@ type Config struct {
 func (c Config) Ring() udp.RingConfig {
 	return udp.RingConfig{
 		Interface: c.Interface, Network: c.Network, FirstPort: FirstRingPort, LastPort: LastRingPort,
-		Packets: max(leastRingPackets, ringPacketsPerStream*c.Streams),
+		Packets: max(leastRingPackets, ringPacketsPerStream*c.Streams), LargeCells: c.Browsers,
 	}
 }
 

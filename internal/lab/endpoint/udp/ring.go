@@ -19,10 +19,9 @@ import (
 )
 
 const (
-	// cellBytes holds the kernel's header and a payload of 276 bytes. A longer datagram is ignored.
-	cellBytes     = 384
-	blockBytes    = 1 << 16
-	cellsPerBlock = blockBytes / cellBytes
+	// A cell holds the kernel's header and a payload of 276 bytes, or a large one of 916. A longer datagram is ignored.
+	smallCell, largeCell = 384, 1024
+	blockBytes           = 1 << 16
 
 	destinationAt = 16 // In the IPv4 header, where the kernel's programs begin to count.
 )
@@ -30,9 +29,10 @@ const (
 // Ring receives the datagrams for a range of ports of a network as they arrive on a link, without a system call.
 // The kernel's own copy goes on its way, so something else must drop it. It needs CAP_NET_RAW.
 type Ring struct {
-	socket *os.File
-	memory []byte
-	cells  int
+	socket    *os.File
+	memory    []byte
+	cells     int
+	cellBytes int
 	// The cells from first to next are lent to the caller of Read.
 	first, next int
 	drops       atomic.Uint64
@@ -44,9 +44,18 @@ type RingConfig struct {
 	Network             netip.Prefix
 	FirstPort, LastPort uint16
 	Packets             int // It holds at least so many. The rest are dropped, and counted.
+	LargeCells          bool
 }
 
-func (c RingConfig) blocks() int { return c.Packets/cellsPerBlock + 1 }
+func (c RingConfig) cellBytes() int {
+	if c.LargeCells {
+		return largeCell
+	}
+	return smallCell
+}
+
+func (c RingConfig) blocks() int { return c.Packets/(blockBytes/c.cellBytes()) + 1 }
+func (c RingConfig) cells() int  { return c.blocks() * (blockBytes / c.cellBytes()) }
 
 // RingSockets starts to receive for several rings on one link, which other processes may then map. The kernel shows
 // each frame to only one of them, where sockets that were opened apart would all have to look at it. They must stay
@@ -81,7 +90,7 @@ func (c RingConfig) attach(fd int) error {
 		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
 		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V2),
 		unix.SetsockoptTpacketReq(fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &unix.TpacketReq{
-			Block_size: blockBytes, Block_nr: uint32(c.blocks()), Frame_size: cellBytes, Frame_nr: uint32(c.blocks() * cellsPerBlock),
+			Block_size: blockBytes, Block_nr: uint32(c.blocks()), Frame_size: uint32(c.cellBytes()), Frame_nr: uint32(c.cells()),
 		}),
 		// Only a socket for all protocols sees a frame before a firewall can drop it.
 		unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: ethernetType(unix.ETH_P_ALL), Ifindex: link.Index}),
@@ -114,7 +123,7 @@ func MapRing(socket *os.File, config RingConfig) (*Ring, error) {
 		_ = socket.Close()
 		return nil, fmt.Errorf("map the packet ring: %w", err)
 	}
-	return &Ring{socket: socket, memory: memory, cells: config.blocks() * cellsPerBlock}, nil
+	return &Ring{socket: socket, memory: memory, cells: config.cells(), cellBytes: config.cellBytes()}, nil
 }
 
 func (c RingConfig) network() (mask, network uint32) {
@@ -140,7 +149,7 @@ func (c RingConfig) filter() []bpf.Instruction {
 		bpf.LoadIndirect{Off: 2, Size: 2},
 		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(c.FirstPort)},
 		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(c.LastPort)},
-		bpf.RetConstant{Val: cellBytes},
+		bpf.RetConstant{Val: uint32(c.cellBytes())},
 		bpf.RetConstant{},
 	}
 	for i, instruction := range program { // Every jump is to the refusal at the end.
@@ -153,7 +162,8 @@ func (c RingConfig) filter() []bpf.Instruction {
 }
 
 func (r *Ring) cell(i int) (*unix.Tpacket2Hdr, []byte) {
-	memory := r.memory[i/cellsPerBlock*blockBytes+i%cellsPerBlock*cellBytes:][:cellBytes]
+	perBlock := blockBytes / r.cellBytes
+	memory := r.memory[i/perBlock*blockBytes+i%perBlock*r.cellBytes:][:r.cellBytes]
 	return (*unix.Tpacket2Hdr)(unsafe.Pointer(&memory[0])), memory
 }
 

@@ -73,7 +73,7 @@ func TestRingTakesOnlyItsOwnSoundDatagrams(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 
-	const flood = 3 * cellsPerBlock
+	const flood = 3 * (blockBytes / smallCell)
 	got = nil
 	for range flood {
 		send("flood", "100.64.0.1:100", intact)

@@ -1,0 +1,124 @@
+package call_test
+
+import (
+	"cmp"
+	"maps"
+	"testing"
+	"time"
+
+	"stayline/internal/base/level"
+	"stayline/internal/call/calltest"
+	"stayline/internal/media"
+	"stayline/internal/media/webrtc"
+	"stayline/internal/sip"
+	"stayline/internal/sip/sdp"
+)
+
+// handshakes is the browsers' DTLS. Each flight takes one of the anchors' ticks. An anchor that is the client must finish it itself.
+type handshakes struct {
+	failing bool
+	all     map[webrtc.Secret]*handshake
+}
+
+type handshake struct {
+	fingerprint string
+	by          *anchor
+	began       time.Time
+}
+
+func (h *handshakes) of(secret webrtc.Secret) *handshake {
+	if h.all == nil {
+		h.all = map[webrtc.Secret]*handshake{}
+	}
+	if h.all[secret] == nil {
+		h.all[secret] = &handshake{fingerprint: string(secret.Fingerprint())}
+	}
+	return h.all[secret]
+}
+
+func (w *world) tellNews(a *anchor, spec media.Spec, r *media.Report) (news bool) {
+	if spec.WebRTC.Fingerprint == "" || spec.SRTP.Suite != "" {
+		return w.tellOfPlayer(a, spec, r)
+	}
+	h := w.handshakes.of(spec.WebRTC.Secret)
+	if h.by, h.began = cmp.Or(h.by, a), cmp.Or(h.began, w.now); h.began.Equal(w.now) {
+		return false
+	}
+	switch r.Handshake = (&media.Handshake{Association: spec.WebRTC.Association()}); {
+	case !spec.WebRTC.Client && spec.WebRTC.Hello == "":
+		r.Handshake.Hello = "hello"
+	case !w.handshakes.failing && (h.by == a || !spec.WebRTC.Client):
+		r.Handshake.SRTP, r.Handshake.LastFlight = media.SRTP{Suite: sdp.DefaultSuite, LocalKey: h.fingerprint}, "flight"
+	}
+	return true
+}
+
+func (w *world) keyedFor(c *calltest.Call, s *media.Spec) bool {
+	if c.Server.Fingerprint != "" {
+		return s.WebRTC.LastFlight != "" && s.SRTP.LocalKey == c.Server.Fingerprint && s.WebRTC.Fingerprint == calltest.Fingerprint
+	}
+	return s.Remote == c.Audio && s.SRTP.LocalKey == c.Server.Key && (s.SRTP.RemoteKey == calltest.Key) == (c.Server.Key != "")
+}
+
+func (w *world) browser(extension string) *end {
+	e := w.overTLS(w.phone(extension))
+	e.Flow.Transport = sip.WSS
+	e.flows = []sip.Flow{e.Flow}
+	return e
+}
+
+func init() { maps.Copy(kinds, browserKinds) }
+
+var browserKinds = map[string]func(*world){
+	"between browsers": func(w *world) {
+		a, b := w.connect(w.browser("100"), "101", w.browser("101"))
+		b.Hold(true)
+		w.holds(b, a)
+		a.HangUp()
+		w.clears(b)
+	},
+	"from a carrier to a DTLS server": func(w *world) {
+		desk := w.browser("100")
+		desk.Setup = "passive"
+		a, b := w.connect(w.carrier("first"), reception, desk)
+		a.HangUp()
+		w.clears(b)
+	},
+}
+
+func TestABrowserKeepsItsKeysThroughACrashThatFollowsItsHandshake(t *testing.T) {
+	scripted(t, func(w *world) {
+		a := w.browser("100").Dial("101")
+		b := w.rings(w.phone("101"))
+		b.Answer()
+		w.await("the last flight", func() bool { return w.hears(a, b) })
+		before := a.Server.Fingerprint
+		w.crash(gap)
+		w.talks(a, b)
+		expect(w, "our certificate", a.Server.Fingerprint, before)
+		for _, call := range w.stored {
+			expect(w, "whether the stored call is sealed", sdp.NamesSuite(call.value), true)
+		}
+	})
+}
+
+func TestABrowserWhoseHandshakesFailIsClearedUnlessItCallsForHelp(t *testing.T) {
+	for number, want := range map[string]calltest.State{outside: calltest.Down, "911": calltest.Up} {
+		scripted(t, func(w *world) {
+			w.handshakes.failing = true
+			carrier := w.carrier("first")
+			a := w.browser("100").Dial(number)
+			w.rings(carrier).Answer()
+			w.wait(5 * time.Second)
+			expect(w, "the call", a.State, want)
+		})
+	}
+}
+
+func TestWebRTCIsRefusedBeforeLevelTwo(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.view.Level = level.One
+		w.phone("101")
+		w.refused(w.browser("100").Dial("101"), 488, "incompatible")
+	})
+}

@@ -171,7 +171,7 @@ func (in *incarnation) renew(effects lease.HolderEffects) {
 	for _, renewal := range effects.Send {
 		in.longest = max(in.longest, renewal.Message.Lease)
 		to := w.nodeAt(renewal.To.Addr())
-		n.datagram(to, to.main, func() { to.grant(to.grantor.Receive(to.boot(), from, renewal.Message)) })
+		n.datagram(to, to.main, func() { to.grant(to.grantor.Receive(to.boot(), lease.Received{From: from, Renewal: renewal.Message})) })
 	}
 	for _, verdict := range effects.Verdicts {
 		in.obey(verdict)

@@ -157,7 +157,7 @@ func (m *machine) send(address netip.AddrPort, deliver func(to *machine)) {
 func (m *machine) held(effects HolderEffects) {
 	m.until = max(m.until, effects.Extend)
 	for _, r := range effects.Send {
-		m.send(r.To, func(to *machine) { to.granted(to.grantor.Receive(m.now, m.endpoint().AddrPort, r.Message)) })
+		m.send(r.To, func(to *machine) { to.granted(to.grantor.Receive(m.now, Received{m.endpoint().AddrPort, r.Message})) })
 	}
 	for _, v := range effects.Verdicts {
 		if m.verdicts[about{v.Kind, v.Incarnation}] == 0 {
@@ -184,7 +184,7 @@ func (m *machine) held(effects HolderEffects) {
 
 func (m *machine) granted(effects GrantorEffects) {
 	m.installed = max(m.installed, effects.Installed)
-	if changed := effects.Changed; changed.Lease != 0 {
+	for _, changed := range effects.Changed {
 		m.lengths[changed.Server] = append(m.lengths[changed.Server], changed.Lease)
 	}
 	for _, name := range effects.Silent {

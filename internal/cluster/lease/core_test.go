@@ -2,7 +2,6 @@ package lease
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -250,7 +249,7 @@ func TestGrantorRefuses(t *testing.T) {
 		b.now++
 		r := Renewal{Incarnation: 2, GrantorRun: 1, Sent: b.now, Version: 1, Base: Cautious, Lease: Cautious}
 		edit(&r)
-		answers := grantor.Receive(b.now, netip.AddrPort{}, r).Send
+		answers := grantor.Receive(b.now, Received{Renewal: r}).Send
 		return len(answers) > 0 && answers[len(answers)-1].Message.Granted > 0
 	}
 	for name, edit := range map[string]func(*Renewal){

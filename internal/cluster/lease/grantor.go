@@ -25,6 +25,7 @@ type Grantor struct {
 	core   *GrantorCore
 	config GrantorConfig
 	socket *socket[Renewal, Status]
+	batch  []Received
 }
 
 // NewGrantor takes the grantor's port.
@@ -48,8 +49,9 @@ func (g *Grantor) SetView(view *cluster.View) { g.carryOut(g.core.SetView(clock.
 
 // Step answers the renewals that wait, and reports what has run out.
 func (g *Grantor) Step() {
-	g.socket.receive(func(from netip.AddrPort, r Renewal) { g.carryOut(g.core.Receive(clock.BootNow(), from, r)) })
-	g.carryOut(g.core.Tick(clock.BootNow()))
+	g.batch = g.batch[:0]
+	g.socket.receive(func(from netip.AddrPort, r Renewal) { g.batch = append(g.batch, Received{from, r}) })
+	g.carryOut(g.core.Receive(clock.BootNow(), g.batch...))
 }
 
 // Close gives up the port.
@@ -57,7 +59,7 @@ func (g *Grantor) Close() { g.socket.close() }
 
 func (g *Grantor) carryOut(effects GrantorEffects) {
 	g.socket.send(effects.Send)
-	if effects.Send = nil; len(effects.Silent) > 0 || effects.Installed != 0 || effects.Changed != (Length{}) {
+	if effects.Send = nil; len(effects.Silent) > 0 || effects.Installed != 0 || len(effects.Changed) > 0 {
 		g.config.OnEffects(effects)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// longestExcuse is how long after its last renewal excuses can keep a server from being reported. Since they
 	// are sealed in advance, it is also all that replaying them gains.
 	longestExcuse = 4 * Cautious
+	// warnEvery, for each server, is the least time between two suspicions that all are told of unasked.
+	warnEvery = time.Millisecond
 )
 
 // GrantorEffects is what a step of a grantor asks for.
@@ -25,8 +27,8 @@ type GrantorEffects struct {
 	Send []Addressed[Status]
 	// Silent lists servers unheard for half their lease, and again when all of it has passed.
 	Silent []ident.NodeName
-	// Changed, unless zero, says that a server is granted another length than before.
-	Changed Length
+	// Changed lists the servers that are granted another length than before.
+	Changed []Length
 	// Installed, unless zero, is a version of the member list to be written under cluster.InstalledKey.
 	// No grant of this grantor under an earlier version is still running.
 	Installed uint64
@@ -52,6 +54,7 @@ type GrantorCore struct {
 
 	installAt clock.Boot // When the view's member list counts as installed; zero once that has been said.
 	findings  Findings   // Never changed in place, since statuses share it.
+	warnedAt  clock.Boot
 	deadline  clock.Boot
 }
 
@@ -114,48 +117,67 @@ func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects
 	return c.Tick(now)
 }
 
-// Receive answers a renewal.
-func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) GrantorEffects {
+// Received is a renewal and its source.
+type Received struct {
+	From netip.AddrPort
+	Renewal
+}
+
+// Receive answers renewals that all came by now. It judges the servers once, however many renewals there are.
+func (c *GrantorCore) Receive(now clock.Boot, batch ...Received) GrantorEffects {
 	if c.view == nil {
 		return GrantorEffects{}
 	}
-	if r.Excused {
-		if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {
-			g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Base), g.heardAt.Add(longestExcuse)))
-		}
-		return c.Tick(now)
+	type answer struct {
+		to      *Received
+		granted time.Duration
 	}
-	var granted time.Duration
-	var changed Length
-	if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {
-		if r.Sent <= g.last.Sent { // Nothing is newer than a surrender.
-			return GrantorEffects{}
-		}
-		told := g.last.Stalls
-		if g.hear(now, from, r); r.Stalls != told {
-			c.weighStalls()
-		}
-		if r.Version != c.view.Members.Version { // One of the two has yet to see the new members.
-			g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Lease), g.until.Add(longestExcuse)))
-		}
-		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version && now >= g.lentUntil() {
-			granted = min(r.Lease, longestOf(g.server))
-			g.until = max(g.until, now.Add(granted))
-			if granted != g.length {
-				g.length, changed = granted, Length{g.server.Name, granted}
+	answers := make([]answer, 0, len(batch))
+	var changed []Length
+	for i := range batch {
+		r := &batch[i]
+		switch g := find(c.grants, r.Incarnation); {
+		case g == nil || r.GrantorRun != c.run:
+			if !r.Excused {
+				answers = append(answers, answer{to: r})
 			}
-			if r.Holding {
-				c.witness(now, r.Base/2)
-				g.witnessed = c.witnessed(now)
+		case r.Excused:
+			g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Base), g.heardAt.Add(longestExcuse)))
+		case r.Sent > g.last.Sent: // Nothing is newer than a surrender.
+			before := g.length
+			if answers = append(answers, answer{r, c.renew(now, g, r)}); g.length != before {
+				changed = append(changed, Length{g.server.Name, g.length})
 			}
 		}
 	}
 	effects := c.Tick(now)
 	effects.Changed = changed
-	answer := c.status(now, from, r)
-	answer.Message.Granted = granted
-	effects.Send = append(effects.Send, answer)
+	for _, a := range answers {
+		status := c.status(now, a.to.From, a.to.Renewal)
+		status.Message.Granted = a.granted
+		effects.Send = append(effects.Send, status)
+	}
 	return effects
+}
+
+// renew returns the lease that it grants, if any.
+func (c *GrantorCore) renew(now clock.Boot, g *grant, r *Received) (granted time.Duration) {
+	told := g.last.Stalls
+	if g.hear(now, r.From, r.Renewal); r.Stalls != told {
+		c.weighStalls()
+	}
+	if r.Version != c.view.Members.Version { // One of the two has yet to see the new members.
+		g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Lease), g.until.Add(longestExcuse)))
+	}
+	if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version && now >= g.lentUntil() {
+		granted = min(r.Lease, longestOf(g.server))
+		g.until, g.length = max(g.until, now.Add(granted)), granted
+		if r.Holding {
+			c.witness(now, r.Base/2)
+			g.witnessed = c.witnessed(now)
+		}
+	}
+	return granted
 }
 
 // Tick brings the findings up to date, and tells every server at once if they changed.
@@ -195,6 +217,8 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 	return effects
 }
 
+// publish leaves it to the next answers to say that a server is no longer silent. Telling all of each suspicion would make
+// a large cluster's grantor late, and so bring more.
 func (c *GrantorCore) publish(now clock.Boot, found Findings, effects *GrantorEffects) {
 	before := c.findings
 	c.findings = found
@@ -206,6 +230,14 @@ func (c *GrantorCore) publish(now clock.Boot, found Findings, effects *GrantorEf
 		if joined(found.Silent, before.Silent) || joined(found.Lapsed, before.Lapsed) {
 			effects.Silent = append(effects.Silent, g.server.Name)
 		}
+	}
+	if before.Silent = found.Silent; before.equal(found) {
+		if len(effects.Silent) == 0 || now.Sub(c.warnedAt) < warnEvery*time.Duration(len(c.grants)) {
+			return
+		}
+		c.warnedAt = now
+	}
+	for _, g := range c.grants {
 		if g.from.IsValid() && !g.last.Surrendered {
 			effects.Send = append(effects.Send, c.status(now, g.from, g.last))
 		}
@@ -308,7 +340,7 @@ func (f Findings) equal(other Findings) bool {
 func longestOf(server cluster.Server) time.Duration { return Longest(cmp.Or(server.Lease, Max)) }
 
 func find(grants []*grant, inc ident.Incarnation) *grant {
-	if i := slices.IndexFunc(grants, func(g *grant) bool { return g.server.Incarnation == inc }); i >= 0 {
+	if i, found := slices.BinarySearchFunc(grants, inc, func(g *grant, inc ident.Incarnation) int { return cmp.Compare(g.server.Incarnation, inc) }); found {
 		return grants[i]
 	}
 	return nil

@@ -15,7 +15,7 @@ const (
 	// has stalled once does so again, and for longer.
 	rememberFor = 10 * time.Minute
 	// Each server of the cluster adds perServer to the shortest lease, which bounds the renewals that a grantor gets.
-	perServer = 600 * time.Microsecond
+	perServer = 300 * time.Microsecond
 )
 
 // length chooses the lease to ask for, from the waits for recent renewals.

@@ -65,8 +65,8 @@ func (g *grantor) heed(r report) {
 		}
 		g.installed <- r.Installed
 	}
-	if r.Length != nil {
-		logLength(g.Log, "lease given", *r.Length)
+	for _, length := range r.Given {
+		logLength(g.Log, "lease given", length)
 	}
 }
 

@@ -71,13 +71,13 @@ func (o orders) view() *cluster.View {
 
 // report is a message from a child, which says one thing.
 type report struct {
-	Ready    bool          `cbor:",omitempty"`
-	RealTime bool          `cbor:",omitempty"` // With Ready.
-	Problem  string        `cbor:",omitempty"`
-	Tally    *tally        `cbor:",omitempty"`
-	Length   *lease.Length `cbor:",omitempty"`
+	Ready    bool   `cbor:",omitempty"`
+	RealTime bool   `cbor:",omitempty"` // With Ready.
+	Problem  string `cbor:",omitempty"`
+	Tally    *tally `cbor:",omitempty"`
 
 	// From a warden.
+	Length      *lease.Length    `cbor:",omitempty"`
 	Verdict     *lease.Verdict   `cbor:",omitempty"`
 	Excuses     lease.Datagrams  `cbor:",omitempty"`
 	ShutAt      clock.Boot       `cbor:",omitempty"`
@@ -86,6 +86,7 @@ type report struct {
 	Remade      bool             `cbor:",omitempty"`
 
 	// From a grantor.
+	Given     []lease.Length   `cbor:",omitempty"`
 	Silent    []ident.NodeName `cbor:",omitempty"`
 	Installed uint64           `cbor:",omitempty"`
 }

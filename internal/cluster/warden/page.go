@@ -64,7 +64,7 @@ func (p *Page) Pulse() { p.pulses.Add(1) }
 
 // Tick runs on an ordinary goroutine until ctx ends. Its lateness shows the warden that the server is starved.
 func (p *Page) Tick(ctx context.Context) error {
-	for clock.Pause(ctx, tickEvery) {
+	for clock.Beat(ctx, tickEvery) {
 		p.ticks.Add(1)
 	}
 	return nil

@@ -34,6 +34,7 @@ type renewer struct {
 	extendedAt    clock.Boot
 	leaseUntil    clock.Boot
 	length        time.Duration
+	gathers       bool // The grantors do.
 	failing       bool
 }
 
@@ -55,7 +56,7 @@ func renew(p *program) error {
 
 // run returns when the server has ended, died or been stopped.
 func (r *renewer) run() error {
-	for socket, deadline := -1, clock.Boot(0); ; socket, deadline = r.holder.FD(), r.holder.Deadline() {
+	for socket, deadline := -1, clock.Boot(0); ; {
 		o, err := r.await(socket, deadline)
 		for err == nil && o == nil && r.holder == nil {
 			o, err = r.await(socket, deadline)
@@ -76,7 +77,10 @@ func (r *renewer) run() error {
 			return nil
 		}
 		r.holder.Withhold = !r.audioRuns(now) || state == stopped
-		r.step(now)
+		renewed := r.step(now)
+		if socket, deadline = r.holder.FD(), r.holder.Deadline(); renewed && r.gathers { // The answers come one by one until then.
+			socket, deadline = -1, min(deadline, now.Add(gatherFor*3/2))
+		}
 	}
 }
 
@@ -95,6 +99,7 @@ func (r *renewer) obey(o *orders) (err error) {
 		r.holder.Follow(clock.BootNow(), time.Duration(r.page.length.Load()))
 	}
 	r.holder.SetView(o.view())
+	r.gathers = len(o.Servers) >= gatherFrom
 	return nil
 }
 
@@ -126,12 +131,12 @@ func (c *counter) follow(count int64, passed time.Duration) (stood time.Duration
 	return stood
 }
 
-func (r *renewer) step(now clock.Boot) {
+func (r *renewer) step(now clock.Boot) (renewed bool) {
 	// A gate that cannot be moved shuts although the lease holds.
 	if r.page.asked.Swap(false) || r.failing {
 		r.holder.AskReplacement(now)
 	}
-	r.holder.Step()
+	renewed = r.holder.Step()
 	r.page.rounds.Add(1)
 	if now.Sub(r.countedAt) >= tallyEvery && len(r.unsent) == 0 {
 		if names := r.holder.Unanswering(now, tallyEvery); names != nil {
@@ -147,6 +152,7 @@ func (r *renewer) step(now clock.Boot) {
 		r.page.length.Store(int64(length))
 		r.tell(report{Length: &lease.Length{Server: r.Name, Lease: length}})
 	}
+	return renewed
 }
 
 func (r *renewer) extend(until clock.Boot) {

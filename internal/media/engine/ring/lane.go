@@ -1,10 +1,12 @@
 package ring
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/media/engine"
@@ -33,7 +35,35 @@ type arrival struct {
 func newLane(e *Engine) (*lane, error) {
 	// Only a socket for all protocols sees a frame before the shield drops it.
 	s, err := e.openSocket(unix.ETH_P_ALL, laneShape, engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_COPY_THRESH, Value: 1})
-	return &lane{socket: s, engine: e}, err
+	if err != nil {
+		return nil, err
+	}
+	if err := passOnlyAudio(s.fd, e.config); err != nil {
+		s.close()
+		return nil, err
+	}
+	return &lane{socket: s, engine: e}, nil
+}
+
+// passOnlyAudio keeps what is not UDP for an audio port from filling the ring, and from waking its thread.
+func passOnlyAudio(fd int, c Config) error {
+	const network = 1<<32 - 0x100000 // SKF_NET_OFF
+	return setFilter(fd,
+		bpf.LoadExtension{Num: bpf.ExtProto},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IP, SkipFalse: 3},
+		bpf.LoadConstant{Dst: bpf.RegX, Val: ipSize},
+		bpf.LoadAbsolute{Off: network + 9, Size: 1},
+		bpf.Jump{Skip: 3},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipFalse: 7},
+		bpf.LoadConstant{Dst: bpf.RegX, Val: ip6Size},
+		bpf.LoadAbsolute{Off: network + 6, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.IPPROTO_UDP, SkipFalse: 4},
+		bpf.LoadIndirect{Off: network + 2, Size: 2},
+		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(c.FirstPort), SkipTrue: 2},
+		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(c.LastPort), SkipTrue: 1},
+		bpf.RetConstant{Val: math.MaxUint32},
+		bpf.RetConstant{},
+	)
 }
 
 // shareArrivals has the kernel give each flow to one of the lanes.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -71,6 +72,26 @@ func TestAFrameThatDidNotLeaveNeverLeavesLater(t *testing.T) {
 		send(true, 2, fits, fits, tooLong, fits, fits)
 		send(true, 0, tooLong, fits)
 		send(true, 2, fits, fits)
+	}
+}
+
+func TestOnlyAudioWakesALane(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	near, far := nettest.Wire(t, "near", "far")
+	anchor := netip.MustParseAddrPort("198.18.0.11:20000")
+	e := start(t, "near", 1, anchor)
+	wakes := func(port uint16, within time.Duration) bool {
+		defer speak(t, far, near, netip.AddrPortFrom(anchor.Addr(), port))()
+		for {
+			if n, err := unix.Poll([]unix.PollFd{{Fd: int32(e.lanes[0].fd), Events: unix.POLLIN}}, int(within.Milliseconds())); err == nil {
+				return n > 0
+			}
+		}
+	}
+	if wakes(anchor.Port()-1, 50*time.Millisecond) || wakes(anchor.Port()+2, 50*time.Millisecond) || !wakes(anchor.Port()+1, time.Minute) {
+		t.Error("the ring does not take just the audio ports")
 	}
 }
 

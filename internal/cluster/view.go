@@ -194,12 +194,23 @@ func (v *View) Advertised(ip netip.Addr) netip.Addr { return cmp.Or(v.Addresses[
 
 // SortedServers lists the servers, oldest first.
 func (v *View) SortedServers() []Server {
-	return slices.SortedFunc(maps.Values(v.Servers), func(a, b Server) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	return byKey(v.Servers, cmp.Compare)
 }
 
 // SortedAddresses lists the service addresses in order of IP.
 func (v *View) SortedAddresses() []Address {
-	return slices.SortedFunc(maps.Values(v.Addresses), func(a, b Address) int { return a.IP.Compare(b.IP) })
+	return byKey(v.Addresses, netip.Addr.Compare)
+}
+
+// byKey sorts the keys, since the values are dear to move.
+func byKey[K comparable, V any](entries map[K]V, compare func(a, b K) int) []V {
+	keys := slices.AppendSeq(make([]K, 0, len(entries)), maps.Keys(entries))
+	slices.SortFunc(keys, compare)
+	values := slices.Grow([]V(nil), len(keys))
+	for _, key := range keys {
+		values = append(values, entries[key])
+	}
+	return values
 }
 
 // With returns the view after the changes that a Mirror of Prefix reported.

@@ -51,7 +51,7 @@ func (n *node) paceCollector(ctx context.Context) error {
 	c := collector{member: n.cfg.Member}
 	var h heap
 	var cycles, allocatedAtCycle, allocatedAtPace int
-	for look := time.Duration(0); os.Getenv("GOGC") == "" && clock.Pause(ctx, weighEvery); look += weighEvery {
+	for look := time.Duration(0); os.Getenv("GOGC") == "" && clock.Beat(ctx, weighEvery); look += weighEvery {
 		if metrics.Read(samples); read(3) != cycles {
 			cycles, allocatedAtCycle = read(3), read(2)
 		}

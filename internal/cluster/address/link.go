@@ -31,7 +31,7 @@ func WatchLink(ctx context.Context, name string, onGone func()) (*Link, error) {
 	l := &Link{}
 	l.attrs.Store(first.Attrs())
 	go func() {
-		for clock.Pause(ctx, lookEvery) {
+		for clock.Beat(ctx, lookEvery) {
 			switch link, err := netlink.LinkByName(name); {
 			case errors.As(err, new(netlink.LinkNotFoundError)) || err == nil && link.Attrs().Index != first.Attrs().Index:
 				onGone()

@@ -36,12 +36,14 @@ func (r *Relay) keepHouse(ctx context.Context) {
 // sweep takes the relay's lock for one anchor at a time, so that no Install waits for all of it.
 func (r *Relay) sweep() {
 	r.chooseWitnesses()
+	idle := true
 	for a := range r.anchors.All() {
-		a.prompted = 0
+		a.prompted, idle = 0, false
 		if r.expire(a); !r.onLoan(a) {
 			r.report(a)
 		}
 	}
+	r.prober.idle.Store(idle)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ip, t := range r.tenures {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/media"
 	"stayline/internal/media/music"
 	"stayline/internal/media/playback"
@@ -27,6 +28,10 @@ func (r *Relay) cue(a *anchor, before media.Music) {
 	if plays || a.isAnswered() {
 		if r.playing[a] = struct{}{}; a.player == nil {
 			a.player = music.NewPlayer()
+		}
+		select {
+		case r.cued <- struct{}{}:
+		default:
 		}
 	} else if !a.ringing.insists(now) {
 		delete(r.playing, a)
@@ -59,15 +64,24 @@ func (r *Relay) playMusic(ctx context.Context) {
 	w, start := r.musician, r.now()
 	var listeners []*anchor
 	var last int64
-	for {
+	for cued := r.cued; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		case <-cued:
+			// Each tick must fall early in its frame, or a late one would skip the next.
+			clock.Pause(ctx, music.FrameTime-(r.now()-start)%music.FrameTime)
+			ticker.Reset(music.FrameTime)
+			cued = nil
 		}
 		r.mu.Lock()
 		listeners = slices.AppendSeq(listeners[:0], maps.Keys(r.playing))
 		r.mu.Unlock()
+		if len(listeners) == 0 {
+			ticker.Stop()
+			cued = r.cued
+		}
 		w.begin()
 		if frame := int64((w.now - start) / music.FrameTime); frame > last {
 			last = frame

@@ -17,6 +17,8 @@ const (
 	// A good link is probed every calmProbes, and less often where each server has over 30 others to answer.
 	calmProbes  = 100 * time.Millisecond
 	calmPerPeer = 3 * time.Millisecond
+	// A server without anchors has no audio to lose, and sends no more probes than in a cluster of twelve.
+	idlePerPeer = calmProbes / 12
 	// A probe or its echo holds the sender's incarnation, and then 1 if that server is starved.
 	echoSize = 9
 )
@@ -28,6 +30,7 @@ type prober struct {
 	next  time.Duration // Of the next round. Only the first thread uses it.
 	// longest is the longest round trip, as of the last Vitals.
 	longest atomic.Int64
+	idle    atomic.Bool
 	ways    atomic.Pointer[ways]
 }
 
@@ -48,6 +51,10 @@ func (w *worker) probe() {
 	defer p.mu.Unlock()
 	servers, open := w.routes.view.Servers, w.relay.config.Gate.Open()
 	maps.DeleteFunc(p.peers, func(inc ident.Incarnation, _ *probed) bool { return !w.routes.view.Live(inc) })
+	perPeer := calmPerPeer
+	if p.idle.Load() {
+		perPeer = idlePerPeer
+	}
 	for inc := range servers {
 		to := w.routes.peer(inc)
 		if to.Incarnation == 0 {
@@ -58,7 +65,7 @@ func (w *worker) probe() {
 		}
 		if meter := p.peers[inc]; !open {
 			meter.Reset()
-		} else if number, due := meter.Probe(w.now, max(calmProbes, time.Duration(len(servers))*calmPerPeer)); due {
+		} else if number, due := meter.Probe(w.now, max(calmProbes, time.Duration(len(servers))*perPeer)); due {
 			// It is as large as a full bundle, since a link may lose only those.
 			w.sendProbe(to, link.Probe, number, link.MaxPacket)
 		}

@@ -102,6 +102,7 @@ type Relay struct {
 	speakers engine.Table[latch.Speakers]
 	unopened []*anchor // Reserved on a held address, with the port still to be opened.
 	playing  map[*anchor]struct{}
+	cued     chan struct{} // Says that playing may no longer be empty.
 }
 
 var _ media.Relay = (*Relay)(nil)
@@ -126,7 +127,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 	r := &Relay{
 		config: c, timer: timer, stopped: make(chan struct{}), names: &stream.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), queries: make(chan *anchor, 1<<14), reserved: make(chan struct{}, 1),
-		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
+		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{}, cued: make(chan struct{}, 1),
 		inherited: map[netip.AddrPort]ident.Epoch{}, handshakes: newHandshakes(),
 	}
 	r.prober.peers = map[ident.Incarnation]*probed{}

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/server/part"
 )
@@ -30,8 +31,8 @@ const (
 	WatchEvery = 20 * time.Millisecond
 	// settleTime lets the other servers publish what they see, and lets one take back what a stall made it see.
 	settleTime = 700 * time.Millisecond
-	// noticeTime is the longest that a connection between servers takes to be found blocked.
-	noticeTime = 3 * time.Second
+	// noticeTime is the longest that a connection between servers takes to be found blocked, from its next ping.
+	noticeTime = 2600 * time.Millisecond
 	// A link that loses shakyLoss hints at which end is at fault. One that loses deadLoss carries no speech.
 	shakyLoss, deadLoss = 0.06, 0.8
 )
@@ -77,7 +78,7 @@ func NewLinks(cfg LinksConfig) *Links { return &Links{LinksConfig: cfg} }
 // BlockedSince returns from when a server may have been unable to pass the ends' messages on to this one, or zero.
 func (l *Links) BlockedSince(inc ident.Incarnation) time.Time {
 	if found, blocked := l.unconnected[inc]; blocked {
-		return found.Add(-noticeTime)
+		return found.Add(-noticeTime - peer.PingEvery(len(l.View.Servers)))
 	}
 	return time.Time{}
 }

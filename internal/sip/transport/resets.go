@@ -121,7 +121,7 @@ func (r *resets) hurried(flow sip.Flow) bool {
 }
 
 func (r *resets) run(ctx context.Context) {
-	for clock.Pause(ctx, resetTick) {
+	for clock.Beat(ctx, resetTick) {
 		if r.t.cfg.Gate.Open() {
 			for _, entry := range r.due(time.Now()) {
 				r.provoke(entry.flow, entry.at)

@@ -42,8 +42,6 @@ const (
 	// stuckTime gives up on a connection that delivers nothing: after a partition, a new one is
 	// quicker than TCP's backed-off retransmission.
 	stuckTime = time.Second
-	// An idle connection gets an empty message every pingEvery, so that it breaks soon after its way does.
-	pingEvery = 400 * time.Millisecond
 	// unconnectedAfter is longer than one dial, which a single lost packet can spoil.
 	unconnectedAfter = dialTime + 300*time.Millisecond
 )
@@ -76,6 +74,7 @@ type Link struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	servers atomic.Int64
 
 	mu      sync.Mutex
 	peers   map[ident.Incarnation]*outbox
@@ -106,6 +105,7 @@ func (l *Link) Close() {
 
 // SetView dials the live servers and hangs up on the fenced.
 func (l *Link) SetView(view *cluster.View) {
+	l.servers.Store(int64(len(view.Servers)))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for inc, out := range l.peers {
@@ -294,7 +294,8 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 		_, err := conn.Read(make([]byte, 1))
 		cancel(err)
 	})
-	pings := time.NewTicker(pingEvery)
+	untilPing := func() time.Duration { return clock.UntilBeat(peer.PingEvery(int(o.link.servers.Load()))) }
+	pings := time.NewTimer(untilPing())
 	defer pings.Stop()
 	for ctx.Err() == nil {
 		frames, count := o.take()
@@ -303,6 +304,7 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 			case <-o.wake:
 			case <-ctx.Done():
 			case <-pings.C:
+				pings.Reset(untilPing())
 				frames = appendFrame(nil, peer.Message{})
 			}
 		}

@@ -59,9 +59,8 @@ func (h *Holder) FD() int { return h.socket.fd }
 // SetView gives the member list and the fences. Views must come in order.
 func (h *Holder) SetView(view *cluster.View) { h.carryOut(h.HolderCore.SetView(clock.BootNow(), view)) }
 
-// Step takes the grantors' answers, and renews if that is due. It reports whether it was.
-func (h *Holder) Step() (renewed bool) {
-	due := h.renewAt
+// Step takes the grantors' answers, and renews if that is due.
+func (h *Holder) Step() {
 	h.socket.receive(func(_ netip.AddrPort, s Status) { h.carryOut(h.Receive(clock.BootNow(), s)) })
 	h.carryOut(h.Tick(clock.BootNow()))
 	if !slices.EqualFunc(h.runs, h.grantors, func(run Run, g grantorState) bool { return run == g.last.GrantorRun }) {
@@ -72,8 +71,10 @@ func (h *Holder) Step() (renewed bool) {
 		}
 		h.config.OnExcuse(sealed)
 	}
-	return h.renewAt != due
 }
+
+// NextRenewal changes with each renewal.
+func (h *Holder) NextRenewal() clock.Boot { return h.renewAt }
 
 // Surrender tells the grantors not to wait for the lease to run out. The gate must be closed for good.
 func (h *Holder) Surrender() { h.socket.send(h.HolderCore.Surrender()) }

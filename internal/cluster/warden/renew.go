@@ -77,8 +77,9 @@ func (r *renewer) run() error {
 			return nil
 		}
 		r.holder.Withhold = !r.audioRuns(now) || state == stopped
-		renewed := r.step(now)
-		if socket, deadline = r.holder.FD(), r.holder.Deadline(); renewed && r.gathers { // The answers come one by one until then.
+		due := r.holder.NextRenewal()
+		r.step(now)
+		if socket, deadline = r.holder.FD(), r.holder.Deadline(); r.gathers && r.holder.NextRenewal() != due { // The answers come one by one until then.
 			socket, deadline = -1, min(deadline, now.Add(gatherFor*3/2))
 		}
 	}
@@ -131,12 +132,12 @@ func (c *counter) follow(count int64, passed time.Duration) (stood time.Duration
 	return stood
 }
 
-func (r *renewer) step(now clock.Boot) (renewed bool) {
+func (r *renewer) step(now clock.Boot) {
 	// A gate that cannot be moved shuts although the lease holds.
 	if r.page.asked.Swap(false) || r.failing {
 		r.holder.AskReplacement(now)
 	}
-	renewed = r.holder.Step()
+	r.holder.Step()
 	r.page.rounds.Add(1)
 	if now.Sub(r.countedAt) >= tallyEvery && len(r.unsent) == 0 {
 		if names := r.holder.Unanswering(now, tallyEvery); names != nil {
@@ -152,7 +153,6 @@ func (r *renewer) step(now clock.Boot) (renewed bool) {
 		r.page.length.Store(int64(length))
 		r.tell(report{Length: &lease.Length{Server: r.Name, Lease: length}})
 	}
-	return renewed
 }
 
 func (r *renewer) extend(until clock.Boot) {

@@ -51,6 +51,18 @@ components:
       required:
         - status
       type: object
+    BlindTransfer:
+      additionalProperties: false
+      properties:
+        party:
+          description: The extension of the phone that gives the call away. It is needed only if the call has two of the tenant's.
+          type: string
+        to:
+          description: What that phone would dial.
+          type: string
+      required:
+        - to
+      type: object
     Call:
       additionalProperties: false
       properties:
@@ -728,6 +740,22 @@ components:
             - "null"
       required:
         - muted
+      type: object
+    NewCall:
+      additionalProperties: false
+      properties:
+        from:
+          description: The extension of the phone that is rung first.
+          type: string
+        tenant:
+          description: A tenant's token needs none.
+          type: string
+        to:
+          description: What that phone would dial.
+          type: string
+      required:
+        - from
+        - to
       type: object
     Node:
       additionalProperties: false
@@ -1476,6 +1504,14 @@ components:
         - tenant
         - domain
         - extension
+      type: object
+    PlacedCall:
+      additionalProperties: false
+      properties:
+        id:
+          type: string
+      required:
+        - id
       type: object
     Queue:
       additionalProperties: false
@@ -2883,6 +2919,39 @@ paths:
       security:
         - token: []
       summary: List live calls
+    post:
+      description: A tenant's token sees only that tenant.
+      operationId: post-v1-calls
+      parameters:
+        - description: Any text of your own. A request that repeats it is not carried out again.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: Any text of your own. A request that repeats it is not carried out again.
+            maxLength: 255
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewCall"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PlacedCall"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Ring a phone, and dial a number for it once it answers
   /v1/calls/{id}:
     delete:
       description: A tenant's token sees only that tenant.
@@ -2892,6 +2961,13 @@ paths:
           name: id
           required: true
           schema:
+            type: string
+        - description: Any text of your own. A request that repeats it is not carried out again.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: Any text of your own. A request that repeats it is not carried out again.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -3010,6 +3086,52 @@ paths:
       security:
         - token: []
       summary: Get a live or ended call's owners and SIP messages
+  /v1/calls/{id}/transfer:
+    post:
+      description: A tenant's token sees only that tenant.
+      operationId: post-v1-calls-by-id-transfer
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - description: Any text of your own. A request that repeats it is not carried out again.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: Any text of your own. A request that repeats it is not carried out again.
+            maxLength: 255
+            type: string
+        - description: For which of the call's tenants an operator acts; by default the caller's.
+          explode: false
+          in: query
+          name: tenant
+          schema:
+            description: For which of the call's tenants an operator acts; by default the caller's.
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/BlindTransfer"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Begin a blind transfer for one of a call's phones
   /v1/changes:
     post:
       description: Not for a tenant's token.
@@ -3253,6 +3375,38 @@ paths:
       security:
         - token: []
       summary: Add or replace one emergency
+  /v1/events:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-events
+      parameters:
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: The last id that any node gave for the same tenant.
+          in: header
+          name: Last-Event-ID
+          schema:
+            description: The last id that any node gave for the same tenant.
+            type: string
+      responses:
+        "200":
+          content:
+            text/event-stream:
+              schema:
+                type: string
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Follow calls, agents and queues as server-sent events
   /v1/export:
     get:
       description: Not for a tenant's token.

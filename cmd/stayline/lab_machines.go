@@ -159,6 +159,7 @@ func addLabObserveCommand() {
 		if err != nil {
 			return err
 		}
+		following.PauseRecordings(cmd.Context(), client, s)
 		select {
 		case <-time.After(time.Until(start.Add(s.Length()))):
 		case <-cmd.Context().Done():

@@ -50,7 +50,9 @@ func (c *call) Abandon(env *Env, e Broken) Effects {
 		l.Recovery().RaiseEpoch(raised)
 		l.Abandon(routing.InternalError.Status)
 	})
-	out.Send = s.Messages
+	c.Ended = true
+	s.publish()
+	out.Send, out.Notes = s.Messages, s.out.Notes
 	return out
 }
 

@@ -57,6 +57,10 @@ type call struct {
 
 	Orders    order.Log `cbor:"81,keyasint,omitempty" level:"2"`
 	Recorders recorders `cbor:"82,keyasint,omitempty" level:"2"`
+	// Placing is the order that began the call, until its phone answers.
+	Placing *order.Order `cbor:"83,keyasint,omitempty" level:"2"`
+	// Published is what the call's events have said so far.
+	Published facts `cbor:"84,keyasint,omitempty" level:"2"`
 
 	// Unlisted counts the legs that have no line in the record.
 	Unlisted LegID `cbor:"122,keyasint,omitempty" level:"2"`

@@ -342,9 +342,12 @@ func (d *dialler) won(s *step, winner *leg.Leg) {
 
 // close ends the hunt at the leg that has taken the call.
 func (d *dialler) close(s *step, winner *leg.Leg) {
-	if s.offering() {
+	switch {
+	case s.offering():
 		d.closeOffer(s, winner)
-	} else {
+	case s.Placing != nil:
+		s.placerAnswered(winner)
+	default:
 		d.connect(s, winner)
 	}
 }

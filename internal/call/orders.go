@@ -36,6 +36,8 @@ func (s *step) obey(o order.Order) order.Refusal {
 		return s.obeyInRoom(o)
 	}
 	switch o.Action {
+	case order.Transfer:
+		return transfers{s}.ordered(o)
 	case order.StartRecording, order.StopRecording, order.PauseRecording, order.ResumeRecording:
 		return s.Recorders.obey(s, o.Tenant, o.Action)
 	}

@@ -153,7 +153,7 @@ func (p *pickup) mayTake(ringing *call, picker *leg.Leg) bool {
 		slot, parked := ringing.Script.slot()
 		return parked && slot == p.Wanted && ringing.Transfer == nil && ringing.leg(ringing.Script.For).State == leg.Up && ringing.legsSoFar() < maxLegs
 	}
-	if ringing.Hunt == nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.legsSoFar() >= maxLegs {
+	if ringing.Hunt == nil || ringing.Placing != nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.legsSoFar() >= maxLegs {
 		return false
 	}
 	return slices.ContainsFunc(ringing.Legs, func(l *leg.Leg) bool {

@@ -101,7 +101,7 @@ func (c *call) converses(l *leg.Leg) bool {
 	if peer := c.peer(l); peer != nil {
 		return peer.State == leg.Up
 	}
-	return c.Script != nil && c.far(l).Anchor.IsValid()
+	return c.Script.has(l) && c.Script.party().Mix() != media.Mix{} // A supervisor's call would have what another has paused.
 }
 
 // settle follows everything else in a step that can change who talks. The settings are read only when that has changed.

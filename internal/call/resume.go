@@ -44,7 +44,7 @@ func (c *call) Revoke(e Received) bool {
 	if err != nil || !before.resumedBy(e) {
 		return false
 	}
-	before.unsent, before.Recorders, before.Orders = c.unmade.messages, c.Recorders, c.Orders // The drafts are stored.
+	before.unsent, before.Recorders, before.Orders, before.Published = c.unmade.messages, c.Recorders, c.Orders, c.Published // Their notes are stored.
 	*c = before
 	return true
 }

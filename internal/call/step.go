@@ -98,6 +98,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.broken(e)
 	case HangUp:
 		s.end(routing.ByOperator, s.Now)
+	case Placed:
+		s.placed(e.Order)
 	case Ordered:
 		s.ordered(e.Order)
 	case Told:
@@ -206,6 +208,8 @@ func (s *step) settleBills() {
 
 func (s *step) effects() Effects {
 	s.release()
+	s.notePlaced()
+	s.publish()
 	out, saving := s.out, s.Saving()
 	if saving == leg.SaveFirst {
 		s.Admitted = true

@@ -23,16 +23,24 @@ type transfers struct{ *step }
 
 func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	t, reply := transfer.Read(req, l)
+	if t != nil {
+		if status := s.begin(l, t); status != reply.Status {
+			return leg.Reply{Status: status}
+		}
+	}
+	return reply
+}
+
+// begin returns the status with which a leg's transfer is accepted or refused.
+func (s transfers) begin(l *leg.Leg, t *transfer.Transfer) int {
 	peer := s.peer(l)
 	switch {
-	case t == nil:
-		return reply
 	case !s.mayBeTransferred() || s.legsSoFar() >= maxLegs || l.Queue.Full() || s.Script != nil:
-		return leg.Reply{Status: sipgo.StatusForbidden}
+		return sipgo.StatusForbidden
 	case s.Transfer != nil || l.State != leg.Up || peer == nil || peer.State != leg.Up || peer.Ack.Waiting() || !peer.Described():
-		return leg.Reply{Status: sipgo.StatusRequestPending}
+		return sipgo.StatusRequestPending
 	case t.Stage() == transfer.Joining && s.replacedBy(t) != nil:
-		return leg.Reply{Status: sipgo.StatusForbidden}
+		return sipgo.StatusForbidden
 	}
 	t.For, t.To = peer.ID, plainText(t.To)
 	s.Transfer, s.Returned, l.Place.Referred = t, nil, true
@@ -44,7 +52,7 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 		t.To, t.Withheld = meant.Number, meant.Withheld
 		s.startHunt(peer, meant.Target, transferHops, nil)
 	}
-	return reply
+	return sipgo.StatusAccepted
 }
 
 // inDoubt reports whether a fault has kept the transferor from showing that it has its 202 for as long as a phone waits for that.

@@ -144,7 +144,8 @@ type View struct {
 	Trunks    map[string]Trunk
 	Standbys  map[ident.Incarnation]Standbys
 	Members   Members
-	Last      ident.Incarnation // The newest incarnation ever made.
+	Followed  map[string]Followed // By tenant.
+	Last      ident.Incarnation   // The newest incarnation ever made.
 	// Level says what may be stored and sent. Every node knows the Floor, which is higher only while the level is raised.
 	Level, Floor level.Level
 
@@ -239,6 +240,8 @@ func (v *View) apply(entry store.Entry) (err error) {
 		if !entry.Deleted {
 			v.gone = append(v.gone, ident.NodeName(name))
 		}
+	case strings.HasPrefix(entry.Key, followedPrefix):
+		err = v.applyFollowed(entry)
 	case entry.Deleted:
 		maps.DeleteFunc(v.Servers, func(_ ident.Incarnation, s Server) bool { return s.Key() == entry.Key })
 		maps.DeleteFunc(v.Addresses, func(_ netip.Addr, a Address) bool { return a.Key() == entry.Key })

@@ -108,7 +108,7 @@ func (s *State) transact(txn *notes.Txn, h *holder) (result notes.Result) {
 		s.rehold(h, txn.Release, append(txn.Taken(), result.Held))
 	}
 	for _, note := range txn.Put {
-		s.putNote(note.Key, note.Value)
+		s.put(note)
 	}
 	for _, addend := range txn.Add {
 		var value []byte

@@ -104,9 +104,13 @@ func (s *Server) FlowFailed(packet sip.Packet) { s.router.FlowFailed(packet) }
 // HangUp ends a call, wherever it runs.
 func (s *Server) HangUp(id ident.CallID) { s.router.Route(peer.ToOwner{Call: id, HangUp: true}) }
 
-// Order is the owner's.
+// Order is the owner's. One that places a call is answered as soon as that has begun, and the ledger shows whether it was saved.
 func (s *Server) Order(id ident.CallID, given order.Order, done func(refusal order.Refusal, answered bool)) {
-	s.owner.Order(id, given, done)
+	if given.Action == order.Place {
+		done("", s.edge.Place(id, given))
+	} else {
+		s.owner.Order(id, given, done)
+	}
 }
 
 // HangingUp is the owner's.

@@ -56,6 +56,8 @@ type Plan struct {
 	Queues bool
 	// Recorded has every call recorded, and paused for a while. It does not go with Office.
 	Recorded bool
+	// Followed has every call make events, and judges them.
+	Followed bool
 	// Unfinished keeps the cluster at the lowest level, as in an upgrade that has not been finished.
 	Unfinished bool
 	// MaxCalls is each server's limit, if it is to be met.
@@ -135,11 +137,13 @@ func Run(plan Plan, trace io.Writer) (outcome Outcome) {
 	w.judge.open(w)
 	w.openRecordings()
 	w.found()
+	w.openEvents()
 	w.street.open(w)
 	for w.outcome.Broken == nil && !w.judge.finished {
 		w.step()
 	}
 	w.judgeRecordings()
+	w.judgeEvents()
 	return w.outcome
 }
 

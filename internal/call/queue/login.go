@@ -2,10 +2,12 @@ package queue
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
+	"stayline/internal/events"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/media/spoken"
@@ -33,7 +35,9 @@ func (s Status) Set(name string, now time.Time) notes.Txn {
 	if s != In {
 		away.Value = []byte(s)
 	}
-	return notes.Txn{Put: []notes.Note{away, {Key: notes.RestKey(name), Value: notes.RestFor(now, 0).Value()}}}
+	tenant, _, _ := notes.ParseKey(name)
+	event := events.Event{Type: events.AgentStatus, At: now, Tenant: tenant.Name, Party: strings.TrimPrefix(name, tenant.Agent("")), Status: string(s)}
+	return notes.Txn{Put: append(event.Notes(tenant), away, notes.Note{Key: notes.RestKey(name), Value: notes.RestFor(now, 0).Value()})}
 }
 
 // Login sets the status of the phone that calls. It says so only once that is stored.

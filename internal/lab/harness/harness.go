@@ -127,6 +127,7 @@ func (h *harness) play(ctx context.Context) (err error) {
 	if h.observer, err = observer.Start(ctx, h.ask()); err != nil {
 		return err
 	}
+	h.observer.PauseRecordings(ctx, h.client, h.Scenario)
 	var rings []*os.File
 	if h.layout.InheritsRing = h.network != nil; h.layout.InheritsRing {
 		if rings, err = h.layout.RingSockets(h.Scenario, h.population); err != nil {
@@ -157,6 +158,7 @@ func (h *harness) play(ctx context.Context) (err error) {
 	h.observer.Finish(ctx, h.client, h.Scenario, &final)
 	h.record(func(o *judge.Observed) {
 		o.History, o.Records, o.LiveCalls, o.Takeovers = final.History, final.Records, final.LiveCalls, final.Takeovers
+		o.Recordings, o.Pauses = final.Recordings, final.Pauses
 		o.DoubleBindings, o.Messages, o.Problems = final.DoubleBindings, final.Messages, append(o.Problems, final.Problems...)
 	})
 	return ctx.Err()

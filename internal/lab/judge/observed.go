@@ -26,6 +26,8 @@ type Observed struct {
 	// The cluster's answers after settling.
 	Records        []records.Record   `json:"records"`
 	Messages       []Message          `json:"messages"`
+	Recordings     []*Recording       `json:"recordings,omitempty"`
+	Pauses         []Pause            `json:"pauses,omitempty"`
 	Queues         []queues.Report    `json:"queues,omitempty"`
 	Agents         []queues.Agent     `json:"agents,omitempty"`
 	LiveCalls      []ident.CallID     `json:"live_calls"`

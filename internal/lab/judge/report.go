@@ -90,23 +90,24 @@ type FaultReport struct {
 
 // Traffic describes the run as a whole.
 type Traffic struct {
-	Calls             int     `json:"calls"`
-	Answered          int     `json:"answered"`
-	RingingDropped    int     `json:"ringing_dropped"`
-	Records           int     `json:"records"`
-	MenuEntries       int     `json:"menu_entries,omitempty"`
-	AskedAgain        int     `json:"asked_again,omitempty"`
-	Messages          int     `json:"messages,omitempty"`
-	MessagesHit       int     `json:"messages_hit,omitempty"`   // Those that were being recorded when a fault touched their calls.
-	MessageLack       Spread  `json:"message_lack_ms,omitzero"` // Of those.
-	Queued            Queued  `json:"queued,omitzero"`
-	Parked            int     `json:"parked,omitempty"`
-	Setup             Spread  `json:"setup_ms"`
-	Boot              Spread  `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.
-	RegistersRefused  int     `json:"registers_refused"`
-	EarlyUDPRegisters int     `json:"early_udp_registers"`
-	RefreshesMean     float64 `json:"refreshes_per_s_mean"`
-	RefreshesPeak     int     `json:"refreshes_per_s_peak"`
+	Calls             int      `json:"calls"`
+	Answered          int      `json:"answered"`
+	RingingDropped    int      `json:"ringing_dropped"`
+	Records           int      `json:"records"`
+	MenuEntries       int      `json:"menu_entries,omitempty"`
+	AskedAgain        int      `json:"asked_again,omitempty"`
+	Messages          int      `json:"messages,omitempty"`
+	MessagesHit       int      `json:"messages_hit,omitempty"`   // Those that were being recorded when a fault touched their calls.
+	MessageLack       Spread   `json:"message_lack_ms,omitzero"` // Of those.
+	Queued            Queued   `json:"queued,omitzero"`
+	Recorded          Recorded `json:"recorded,omitzero"`
+	Parked            int      `json:"parked,omitempty"`
+	Setup             Spread   `json:"setup_ms"`
+	Boot              Spread   `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.
+	RegistersRefused  int      `json:"registers_refused"`
+	EarlyUDPRegisters int      `json:"early_udp_registers"`
+	RefreshesMean     float64  `json:"refreshes_per_s_mean"`
+	RefreshesPeak     int      `json:"refreshes_per_s_peak"`
 }
 
 // Lab is how the lab itself fared.

@@ -53,6 +53,9 @@ func (r *Report) Summary() string {
 		line("%d entries in menus, %d asked for again; %d messages, of which the %d that a fault hit lack %.0f ms at most; %d calls parked",
 			t.MenuEntries, t.AskedAgain, t.Messages, t.MessagesHit, t.MessageLack.Worst, t.Parked)
 	}
+	if t := r.Traffic.Recorded; t.Files > 0 {
+		line("%d recordings, of which a fault hit %d; %d pauses, confirmed in p50 %.0f, p99 %.0f ms", t.Files, t.Hit, t.Pauses, t.Confirming.P50, t.Confirming.P99)
+	}
 	if q := r.Traffic.Queued; q.Joined > 0 {
 		line("%d callers joined queues, %d were answered, %d waited through a fault, %d in the longest line; a free agent rang in p50 %.0f, p99 %.0f ms, and around faults %.0f ms at most",
 			q.Joined, q.Answered, q.Hit, q.LongestLine, q.Offer.P50, q.Offer.P99, q.OfferInFault.Worst)

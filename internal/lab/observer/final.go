@@ -31,10 +31,8 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 			observed.Problems = append(observed.Problems, fmt.Sprintf("%s could not be read: %v", what, err))
 		}
 	}
-	population, tenants := scenario.Populate(s), map[string]bool{}
-	for _, tenant := range population.Tenants {
-		tenants[tenant.Name] = true
-	}
+	population := scenario.Populate(s)
+	tenants := tenantsOf(population)
 	// The cluster may have other tenants, and records of an earlier run.
 	ours := func(tenant string, started time.Time) bool {
 		return tenants[tenant] && trace.At(started) >= observed.Start
@@ -61,8 +59,11 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 			observed.Records = append(observed.Records, record)
 		}
 	}
-	if s.CallMix.Voicemail > 0 {
+	o.stopPausing()
+	if observed.Pauses = o.pauses; s.CallMix.Voicemail+s.RecordedShare > 0 {
 		time.Sleep(deliveryWait - archiveWait)
+		observed.Recordings, err = recordings(ctx, client, ours)
+		note("the recordings", err)
 		observed.Messages, err = messages(ctx, client, ours)
 		note("the messages", err)
 	}
@@ -73,6 +74,14 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 	note("the takeovers", err)
 	observed.History, err = o.Stop()
 	note("the store's history", err)
+}
+
+func tenantsOf(population *scenario.Population) map[string]bool {
+	tenants := map[string]bool{}
+	for _, tenant := range population.Tenants {
+		tenants[tenant.Name] = true
+	}
+	return tenants
 }
 
 // doubleBindings lists the phones whose extensions have more bindings than they have flows.

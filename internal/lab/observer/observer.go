@@ -19,8 +19,9 @@ import (
 
 // Observer is safe for concurrent use.
 type Observer struct {
-	switching sync.Mutex
-	stop      func() // Ends the stream, and waits for it.
+	switching   sync.Mutex
+	stop        func() // Ends the stream, and waits for it.
+	stopPausing func()
 
 	mu       sync.Mutex
 	position api.Position
@@ -31,6 +32,7 @@ type Observer struct {
 	owners   map[ident.CallID]ident.NodeName
 	holders  map[netip.Addr]ident.NodeName
 	moves    []move
+	pauses   []judge.Pause
 	moved    chan struct{} // Closed and replaced at each move.
 }
 
@@ -47,7 +49,7 @@ func Start(ctx context.Context, client *api.Client) (*Observer, error) {
 		return nil, fmt.Errorf("read the cluster's status: %w", err)
 	}
 	o := &Observer{
-		stop: func() {}, position: status.Position, seen: map[string]bool{}, moved: make(chan struct{}),
+		stop: func() {}, stopPausing: func() {}, position: status.Position, seen: map[string]bool{}, moved: make(chan struct{}),
 		names: map[ident.Incarnation]ident.NodeName{}, owners: map[ident.CallID]ident.NodeName{}, holders: map[netip.Addr]ident.NodeName{},
 	}
 	for _, node := range status.Nodes {

@@ -136,7 +136,7 @@ func (s *Scenario) checkPopulation(c *checker) {
 	within(c, "trunk_reinvites_per_s", s.TrunkReinvitesPerSecond, 0, 1_000_000)
 	oneOf(c, "trunk_second_register", s.TrunkSecondRegister, Replace, Refuse)
 	c.whole("transports", map[string]float64{"udp": s.Transports.UDP, "tcp": s.Transports.TCP, "tls": s.Transports.TLS, "wss": s.Transports.WSS})
-	c.shares("", map[string]float64{"nat_share": s.NATShare, "second_flow_share": s.SecondFlowShare, "srtp_share": s.SRTPShare, "ipv6_share": s.IPv6Share})
+	c.shares("", map[string]float64{"nat_share": s.NATShare, "second_flow_share": s.SecondFlowShare, "srtp_share": s.SRTPShare, "recorded_share": s.RecordedShare, "ipv6_share": s.IPv6Share})
 	q := s.Quirks
 	c.shares("quirks.", map[string]float64{
 		"strict_source": q.StrictSource, "follows_any_source": q.FollowsAnySource, "slow_reinvite": q.SlowReinvite,
@@ -164,6 +164,7 @@ func (s *Scenario) checkCalls(c *checker) {
 	within(c, "actions_per_call_minute.dtmf", s.Actions.DTMF, 0, 600)
 	within(c, "actions_per_call_minute.refresh", s.Actions.Refresh, 0, 600)
 	within(c, "actions_per_call_minute.park", s.Actions.Park, 0, 600)
+	within(c, "actions_per_call_minute.pause_recording", s.Actions.PauseRecording, 0, 60)
 	if s.ConcurrentCalls == 0 {
 		return
 	}

@@ -35,6 +35,7 @@ func (p *Population) Directory(hosts []netip.AddrPort, servers [][]netip.Addr) d
 		file.Trunks = append(file.Trunks, entry)
 		file.Routes = append(file.Routes, directory.Route{Prefix: trunk.Prefix, Trunks: []string{trunk.Name}})
 	}
+	p.provisionRecorded(&file)
 	p.provisionQueues(&file)
 	p.provisionAnswered(&file)
 	return file

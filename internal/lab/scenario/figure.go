@@ -31,6 +31,8 @@ const (
 	OfferDelayMax            Figure = "offer_delay_ms_max"
 	WrongDigits              Figure = "wrong_digits"
 	LostMessages             Figure = "lost_messages"
+	RecordingGap             Figure = "recording_gap_ms"
+	WrongRecordings          Figure = "wrong_recordings"
 )
 
 // The figures under `goal`.
@@ -51,11 +53,11 @@ var PassFigures = []Figure{
 	DoubleRegistrations, DialogErrors, StuckCalls, UnreachableRegistrations, BystanderReregisters, MissingRecords,
 	DuplicateRecords, WrongBills, MissingReinvites, NeedlessReinvites, WrongRefusals, FalseTakeovers,
 	LostPlaces, DoubleOffers, WrongReports, OfferDelayMax,
-	LostRingingCalls, WrongDigits, LostMessages,
+	LostRingingCalls, WrongDigits, LostMessages, RecordingGap, WrongRecordings,
 }
 
 // ZeroUnlessLimited are the figures whose limit is 0 in a scenario that gives none.
-var ZeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, LostMessages}
+var ZeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, WrongRecordings, LostMessages}
 
 // GoalFigures are only reported.
 var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP50, SetupP99, OfferP99, RefusedShare, RecordError}

@@ -44,6 +44,8 @@ type Scenario struct {
 	SecondFlowShare  float64          `yaml:"second_flow_share"`
 	IPv6Share        float64          `yaml:"ipv6_share"`
 	SRTPShare        float64          `yaml:"srtp_share"`
+	// RecordedShare is that of the phones whose calls are all recorded.
+	RecordedShare float64 `yaml:"recorded_share,omitempty"`
 
 	Trunks                   int            `yaml:"trunks"`
 	TrunkSkew                Skew           `yaml:"trunk_skew"`
@@ -165,6 +167,7 @@ type Actions struct {
 	DTMF             float64 `yaml:"dtmf"`
 	Refresh          float64 `yaml:"refresh"`
 	Park             float64 `yaml:"park,omitempty"`
+	PauseRecording   float64 `yaml:"pause_recording,omitempty"`
 }
 
 // QuirkShares are shares of endpoints.

@@ -25,6 +25,16 @@ type Message struct {
 	Confirmed bool `json:"confirmed,omitempty"`
 }
 
+// Run is a stretch of a recording that has one end's packets, with none missing but a few.
+type Run struct {
+	Speaker EndID `json:"speaker"` // As Recorded gives it.
+	From    Time  `json:"from"`
+	To      Time  `json:"to"`
+	// First and Last count among the packets that the end has sent.
+	First uint32 `json:"first"`
+	Last  uint32 `json:"last"`
+}
+
 // Recorded returns the id as it reads in a recording of the call's audio, which has only one of µ-law's two zeros.
 func (id CallID) Recorded() CallID {
 	codes := binary.BigEndian.AppendUint32(nil, uint32(id))

@@ -65,7 +65,7 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 		a.overhear(p, w.now)
 	}
 	if a.conversation != nil {
-		a.conversation.Said(p)
+		a.recordSaid(p)
 	}
 	if a.seat != nil {
 		a.speak(p, w)

@@ -1,5 +1,7 @@
 package relay
 
+import "stayline/internal/media/packet"
+
 // followTrack has an installed anchor record its conversation, or stop. No packet is copied once that has returned.
 func (r *Relay) followTrack(a *anchor) {
 	track := a.spec.Track
@@ -17,4 +19,13 @@ func (r *Relay) followTrack(a *anchor) {
 func (a *anchor) stopTrack() {
 	a.conversation.Stop()
 	a.conversation = nil
+}
+
+// recordSaid runs under the anchor's lock. What a muted party says in a room is heard by nobody.
+func (a *anchor) recordSaid(p packet.RTP) {
+	if a.seat != nil && a.spec.Mix.Speaks == 0 {
+		a.conversation.Withheld(p)
+	} else {
+		a.conversation.Said(p)
+	}
 }

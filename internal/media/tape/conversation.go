@@ -59,15 +59,18 @@ func (c *Conversation) Stop() {
 }
 
 // Said takes a packet from the end.
-func (c *Conversation) Said(p packet.RTP) { c.hear(c.track.Channel&1, p) }
+func (c *Conversation) Said(p packet.RTP) { c.hear(c.track.Channel&1, p, false) }
+
+// Withheld takes a packet from an end that is muted, and records silence in its place.
+func (c *Conversation) Withheld(p packet.RTP) { c.hear(c.track.Channel&1, p, true) }
 
 // Heard takes a packet for the end.
-func (c *Conversation) Heard(p packet.RTP) { c.hear(c.track.Channel&1^1, p) }
+func (c *Conversation) Heard(p packet.RTP) { c.hear(c.track.Channel&1^1, p, false) }
 
-func (c *Conversation) hear(channel uint8, p packet.RTP) {
+func (c *Conversation) hear(channel uint8, p packet.RTP, muted bool) {
 	codecs := media.Codecs{Opus: c.track.Opus[channel]}
 	codec := codecs.Of(p.PayloadType())
-	if len(p.Payload()) <= wordless || p.PayloadType() == typeComfortNoise {
+	if muted || len(p.Payload()) <= wordless || p.PayloadType() == typeComfortNoise {
 		codec = media.NoCodec
 	} else if codec == media.NoCodec {
 		return

@@ -147,12 +147,24 @@ func (s *callsAPI) getCall(ctx context.Context, in *callInput) (api.Call, error)
 	return callOf(view, s.peers.working(ctx, view), owned), err
 }
 
+type hangUpInput struct {
+	ID ident.CallID `path:"id"`
+	Keyed
+}
+
+// hasRecord reports whether a call that the caller's token may see has ended.
+func (s *callsAPI) hasRecord(ctx context.Context, id ident.CallID) bool {
+	since, err := s.provisioning.tenantSince(ctx)
+	found, _ := s.Records.List(ctx, records.Query{ID: id, Tenant: grantOf(ctx).Tenant})
+	return err == nil && len(found.Records) > 0 && !found.Records[0].StartedAt.Before(since)
+}
+
 // hangUp follows the call if it changes hands meanwhile.
-func (s *callsAPI) hangUp(ctx context.Context, in *callInput) (none, error) {
+func (s *callsAPI) hangUp(ctx context.Context, in *hangUpInput) (none, error) {
 	request := api.Request{Method: http.MethodDelete, Path: "/v1/self/calls/" + string(in.ID)}
 	for told := false; ; told = true {
 		owned, err := s.owned(ctx, in.ID)
-		if refusal, refused := errors.AsType[*api.Error](err); told && refused && refusal.Status == http.StatusNotFound {
+		if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Status == http.StatusNotFound && (told || in.Key != "" && s.hasRecord(ctx, in.ID)) {
 			return none{}, nil // The call ended before its owner answered, or the answer was lost.
 		} else if err != nil {
 			return none{}, err

@@ -48,7 +48,7 @@ func (s *callsAPI) order(ctx context.Context, to OrderTo, given order.Order) err
 		}
 		given.Tenant = cmp.Or(tenant, owned.Summary.Tenant)
 		if owner, known := s.View().Servers[owned.Owner]; known {
-			err := s.peers.tell(ctx, owner, api.Request{Method: http.MethodPost, Path: "/v1/self/calls/" + string(to.ID) + "/orders", Body: given})
+			err := s.peers.tell(ctx, owner, orderRequest(to.ID, given))
 			if err == nil || refusesOrder(err) {
 				return err
 			}
@@ -57,6 +57,10 @@ func (s *callsAPI) order(ctx context.Context, to OrderTo, given order.Order) err
 			return refuse(http.StatusServiceUnavailable, "the call's servers have not confirmed the order; repeat it with the same Idempotency-Key")
 		}
 	}
+}
+
+func orderRequest(id ident.CallID, given order.Order) api.Request {
+	return api.Request{Method: http.MethodPost, Path: "/v1/self/calls/" + string(id) + "/orders", Body: given}
 }
 
 func refusesOrder(err error) bool {

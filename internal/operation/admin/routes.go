@@ -66,6 +66,8 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	voicemailRoutes(r, s.voicemail)
 	roomRoutes(r, roomsAPI{s.calls})
 	recordingRoutes(r, s)
+	eventRoutes(r, s)
+	controlRoutes(r, s.calls)
 
 	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: tenants}, func(ctx context.Context, _ *none) (api.Grant, error) {
 		return grantOf(ctx), nil

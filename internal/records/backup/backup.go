@@ -16,7 +16,7 @@ const progressEvery, messagesProgressEvery = 100_000, 10_000
 
 // Summary says what a backup holds.
 type Summary struct {
-	Tenants, Records, Messages int
+	Tenants, Records, Messages, Recordings int
 	// Lost has the keys of the messages and greetings that were left out, because no copy of their sound is left.
 	Lost []string
 	// CompleteUntil is the time before which every call that ended is among the records.

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/ledger/notes"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/recording"
 	"stayline/internal/voicemail"
 	"stayline/internal/voicemail/mailbox"
 )
@@ -15,7 +16,7 @@ import (
 // notesPerRequest keeps a request for many small files well within its time.
 const notesPerRequest = 2000
 
-// saveNotes adds the tenants' messages, greetings and settings made by phone.
+// saveNotes adds the tenants' messages, recordings, greetings and settings made by phone.
 func (s *Summary) saveNotes(ctx context.Context, client *api.Client, file *writer, progress func(Summary)) error {
 	for note, err := range api.List[api.Note](ctx, client, "/v1/notes", url.Values{}) {
 		switch {
@@ -34,6 +35,9 @@ func (s *Summary) saveNotes(ctx context.Context, client *api.Client, file *write
 }
 
 func (s *Summary) countNote(note api.Note, progress func(Summary)) {
+	if _, is := recording.Read(notes.Note{Key: note.Key, Value: note.Value}); is {
+		s.Recordings++
+	}
 	if _, is := mailbox.ReadMessage(notes.Note{Key: note.Key, Value: note.Value}); is {
 		if s.Messages++; s.Messages%messagesProgressEvery == 0 {
 			progress(*s)

@@ -88,7 +88,8 @@ func (o *Owner) discard(c *hosted) {
 	switch {
 	case !c.refused || c.writing:
 	case c.admitted():
-		write := callstore.Write{Was: c.stored, Record: c.machine.Step(o.env(c), call.HangUp{}).Record, Owned: o.owned(c, c.machine.Summary()), Done: true}
+		last := c.machine.Step(o.env(c), call.HangUp{})
+		write := callstore.Write{Was: c.stored, Record: last.Record, Notes: last.Notes, Owned: o.owned(c, c.machine.Summary()), Done: true}
 		if c.broken {
 			o.writeOff(c, func() { o.drop(c) })
 			return

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
+	"stayline/internal/voicemail"
 	"stayline/internal/voicemail/mailbox"
 )
 
@@ -63,7 +64,7 @@ func (e *expirer) drop(ctx context.Context, tenant notes.Tenant) error {
 		if err != nil {
 			return err
 		}
-		txns = append(txns, mailbox.Drop(note))
+		txns = append(txns, voicemail.Drop(note))
 	}
 	return e.commitAll(ctx, txns)
 }

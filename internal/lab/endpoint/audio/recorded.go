@@ -3,6 +3,8 @@ package audio
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
+	"time"
 
 	"stayline/internal/lab/trace"
 )
@@ -10,19 +12,48 @@ import (
 // Recorded returns how many distinct packets a recording in µ-law has of each call.
 // The calls are as CallID.Recorded gives them.
 func Recorded(audio []byte) map[trace.CallID]int {
-	const stampBytes = 24
-	counts, seen := map[trace.CallID]int{}, map[string]bool{}
-	for start := binary.BigEndian.AppendUint32(nil, magic); ; audio = audio[stampBytes:] {
-		at := bytes.Index(audio, start)
-		if at < 0 || len(audio)-at < stampBytes {
-			return counts
-		}
-		audio = audio[at:]
-		// A stamp that another packet has overwritten is not followed by its silence.
-		rest := audio[stampBytes:min(len(audio), 2*stampBytes)]
-		if found := string(audio[:stampBytes]); !seen[found] && len(bytes.Trim(rest, "\xff")) == 0 {
+	counts, seen := map[trace.CallID]int{}, map[stamp]bool{}
+	for _, found := range stampsIn(audio) {
+		if !seen[found] {
 			seen[found] = true
-			counts[trace.CallID(binary.BigEndian.Uint32(audio[4:])).Recorded()]++
+			counts[found.call]++
+		}
+	}
+	return counts
+}
+
+// Runs returns the packets in a recording that began at the given time.
+func Runs(audio []byte, began trace.Time) (runs []trace.Run) {
+	const fewPackets = 3
+	for offset, found := range stampsIn(audio) {
+		if byte(found.counter) == pcmuSilence { // It may have been sent as the other zero.
+			continue
+		}
+		at := began.Add(time.Duration(offset) * PacketTime / samples)
+		if len(runs) == 0 || runs[len(runs)-1].Speaker != found.speaker || at.Sub(runs[len(runs)-1].To) > fewPackets*PacketTime {
+			runs = append(runs, trace.Run{Speaker: found.speaker, From: at, First: found.counter})
+		}
+		runs[len(runs)-1].To, runs[len(runs)-1].Last = at.Add(PacketTime), found.counter
+	}
+	return runs
+}
+
+// stampsIn yields each stamp in µ-law with its offset.
+func stampsIn(audio []byte) iter.Seq2[int, stamp] {
+	const stampBytes = 24
+	return func(yield func(int, stamp) bool) {
+		audio, start := bytes.ReplaceAll(audio, []byte{0x7f}, []byte{pcmuSilence}), binary.BigEndian.AppendUint32(nil, magic)
+		for offset := 0; ; offset += stampBytes {
+			at := bytes.Index(audio[offset:], start)
+			if offset += at; at < 0 || len(audio)-offset < stampBytes {
+				return
+			}
+			var payload [samples]byte
+			rest := payload[stampBytes:min(copy(payload[:], audio[offset:]), 2*stampBytes)]
+			// A stamp that another packet has overwritten is not followed by its silence.
+			if found, _ := readStamp(payload[:]); len(bytes.Trim(rest, "\xff")) == 0 && !yield(offset, found) {
+				return
+			}
 		}
 	}
 }

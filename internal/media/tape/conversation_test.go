@@ -1,0 +1,124 @@
+package tape
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"stayline/internal/base/nettest"
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+	"stayline/internal/recording"
+	"stayline/internal/sounds"
+)
+
+// sender numbers one direction's packets.
+type sender struct {
+	ssrc     uint32
+	sequence uint16
+	code     byte
+}
+
+func (s *sender) next(frame int, payloadType uint8, size int) packet.RTP {
+	s.sequence++
+	return append(packet.NewRTP(nil, payloadType, false, s.sequence, uint32(frame*frameSize), s.ssrc), bytes.Repeat([]byte{s.code}, size)...)
+}
+
+// converse records five seconds, in which the callee always speaks, and returns the recording with its sound.
+func converse(t *testing.T, caller func(frame int, from *sender, said func(packet.RTP))) (recording.Recording, []byte) {
+	draft, files := recording.Draft{Heading: recording.Heading{At: media.InstantOf(time.Now())}}, &store{}
+	recorder := NewRecorder(t.Context(), files, slog.New(slog.DiscardHandler))
+	c := recorder.Converse(&media.Spec{Track: media.Track{File: "f", From: draft.At}}, 1)
+	near, far := &sender{ssrc: 1, code: 0x20}, &sender{ssrc: 2, code: media.Absent}
+	for frame := range 250 {
+		time.Sleep(packetTime)
+		caller(frame, near, c.Said)
+		c.Heard(far.next(frame, media.TypePCMU, frameSize))
+	}
+	draft.Mark(time.Now(), recording.Stopped)
+	c.Stop()
+	recorder.Wait()
+	var chunks []sounds.Chunk
+	for _, chunk := range files.chunks {
+		chunks = append(chunks, sounds.ChunkOf(chunk))
+	}
+	assembly := draft.Assemble(time.Now())
+	audio := assembly.Join(draft.ID, chunks)
+	for _, note := range assembly.Close(time.Now(), false).Put {
+		if made, is := recording.Read(note); is {
+			return made, audio
+		}
+	}
+	t.Fatal("no recording was stored")
+	return recording.Recording{}, nil
+}
+
+func TestAConversationTellsSilenceFromLoss(t *testing.T) {
+	var late []packet.RTP
+	for name, c := range map[string]struct {
+		meanwhile func(frame int, from *sender, said func(packet.RTP)) // From 1 s to 3 s.
+		gaps      string
+		frames    int
+	}{
+		"lost packets":       {func(frame int, from *sender, _ func(packet.RTP)) { from.next(frame, 0, frameSize) }, "[{1000 2000 lost caller}]", 150},
+		"suppressed silence": {func(int, *sender, func(packet.RTP)) {}, "[]", 150},
+		"a key":              {func(frame int, from *sender, said func(packet.RTP)) { said(from.next(frame, 101, 4)) }, "[]", 150},
+		"another codec":      {func(frame int, from *sender, said func(packet.RTP)) { said(from.next(frame, 9, frameSize)) }, "[{1000 2000 lost caller}]", 150},
+		"bursts": {func(frame int, from *sender, said func(packet.RTP)) {
+			if late = append(late, from.next(frame, 0, frameSize)); len(late) == 25 {
+				for ; len(late) > 0; late = late[1:] {
+					said(late[0])
+				}
+			}
+		}, "[]", 250},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			made, audio := converse(t, func(frame int, from *sender, said func(packet.RTP)) {
+				if frame >= 50 && frame < 150 {
+					c.meanwhile(frame, from, said)
+				} else {
+					said(from.next(frame, media.TypePCMU, frameSize))
+				}
+			})
+			if gaps, frames := fmt.Sprint(made.Shown().Gaps), bytes.Count(audio, []byte{0x20, media.Quiet})/frameSize; gaps != c.gaps || frames != c.frames {
+				t.Errorf("%s: it has %d frames and the gaps %s", name, frames, gaps)
+			}
+			load := func(uint32) ([]byte, error) { return audio, nil }
+			file, err := io.ReadAll(made.WAV(load))
+			nettest.Must(t, err)
+			if name == "lost packets" {
+				nettest.Must(t, iotest.TestReader(made.WAV(load), file))
+			}
+			if labelled := bytes.Contains(file, []byte("lost (caller)")); !bytes.HasPrefix(file[44:], sounds.WAV(audio)[44:]) || labelled != (c.gaps != "[]") {
+				t.Errorf("%s: the file has other sound, or its label is %v", name, labelled)
+			}
+		})
+	}
+}
+
+type discard struct{ media.Files }
+
+func (discard) Put(context.Context, media.Chunk) error { return nil }
+
+// BenchmarkConversation is a server's work for one second of one recorded call, up to the store.
+func BenchmarkConversation(b *testing.B) {
+	c := &Conversation{recorder: NewRecorder(b.Context(), discard{}, slog.New(slog.DiscardHandler)), zero: time.Now()}
+	c.channels[0].marksHoles, c.channels[1].marksHoles = true, true
+	buffer, frame := make([]byte, 12+frameSize), 0
+	for b.Loop() {
+		for range time.Second / packetTime {
+			frame++
+			c.zero = time.Now().Add(-time.Duration(frame) * packetTime)
+			p := packet.NewRTP(buffer[:0], media.TypePCMU, false, uint16(frame), uint32(frame*frameSize), 1)[:len(buffer)]
+			c.Said(p)
+			c.Heard(p)
+		}
+		c.turn()
+	}
+}

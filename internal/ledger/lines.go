@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"net/url"
+	"slices"
 	"sort"
 	"strings"
 
@@ -149,11 +150,12 @@ func (l *Line) code(c *coder) {
 }
 
 func (q *Survey) answer(s *State) (found Surveyed) {
-	for _, agent := range q.Phones {
-		q.look(s, agent, true, &found)
-	}
-	for _, agent := range q.Numbers {
-		q.look(s, agent, false, &found)
+	prefix := slices.Grow([]byte(q.Tenant.Agent("")), 32)
+	for i, agent := range slices.Concat(q.Phones, q.Numbers) {
+		// Nearly all are busy while anybody waits, so this look-up makes no string.
+		if busy := s.uses[string(append(prefix, agent...))] > 0; q.All || !busy {
+			q.look(s, Agent{Name: agent, Busy: busy}, i < len(q.Phones), &found)
+		}
 	}
 	s.skim(q.Tenant.Lines(), func(_ notes.Tenant, queue string) string {
 		found.Lines = append(found.Lines, s.front(q.Tenant, queue, min(q.Depth, len(found.Agents)+1)))
@@ -162,14 +164,10 @@ func (q *Survey) answer(s *State) (found Surveyed) {
 	return found
 }
 
-func (q *Survey) look(s *State, agent string, phone bool, found *Surveyed) {
-	name := q.Tenant.Agent(agent)
-	a := Agent{Name: agent, Busy: s.uses[name] > 0}
-	if a.Busy && !q.All { // Nearly all are, while anybody waits.
-		return
-	}
+func (q *Survey) look(s *State, a Agent, phone bool, found *Surveyed) {
+	name := q.Tenant.Agent(a.Name)
 	a.Offered, a.Away, a.Rest = s.note(notes.HoldKey(name)) != nil, string(s.note(notes.AwayKey(name))), notes.ReadRest(s.note(notes.RestKey(name)))
-	a.Unregistered = phone && s.phones.get(PhonePath(q.Tenant.Name, agent)) == nil
+	a.Unregistered = phone && s.phones.get(PhonePath(q.Tenant.Name, a.Name)) == nil
 	switch there := !a.Offered && !a.Unregistered && a.Away == ""; {
 	case q.All || there && a.Rest.Until <= q.Now:
 		found.Agents = append(found.Agents, a)

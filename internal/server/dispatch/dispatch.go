@@ -28,8 +28,9 @@ const (
 	SweepEvery = 200 * time.Millisecond
 	// spareSweep is how often the other servers sweep, in case the oldest cannot reach a caller's.
 	spareSweep = 2 * time.Second
-	// surveyGap lets one survey serve all the changes of a tenant's surge.
-	surveyGap = 5 * time.Millisecond
+	// surveyGap lets one survey serve all the changes of a tenant's surge. It is at least agentGap for each agent and server, so
+	// that all the servers' surveys together take a small share of the leader's time.
+	surveyGap, agentGap = 2 * time.Millisecond, 500 * time.Nanosecond
 	// depth is how many callers of one line a survey can serve.
 	depth = 32
 	// hintAgain is when a hint is taken for lost, and placeAgain a call-back that has not claimed its ticket.
@@ -139,7 +140,7 @@ func (d *Dispatcher) survey(t *tenant) {
 	survey, asked := &ledger.Survey{Tenant: t.id, Now: d.Now().UnixMilli(), Depth: depth}, t.lines
 	t.roster.list(asked, survey)
 	t.due, t.asking, t.lines = false, true, nil
-	t.gap.Start(d.Loop, surveyGap, func() { d.survey(t) })
+	t.gap.Start(d.Loop, max(surveyGap, agentGap*time.Duration((len(survey.Phones)+len(survey.Numbers))*len(d.View.Servers))), func() { d.survey(t) })
 	surveys.Inc()
 	d.Store.Survey(survey, func(found *ledger.Surveyed) {
 		if found != nil && t.covers(asked, found.Lines) && d.Working() {

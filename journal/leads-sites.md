@@ -9,5 +9,4 @@ None of these is traced. Most were seen on a crowded machine.
 | One end was silent for 640 ms in a site's loss, and the rest for 367 at most. Its anchor may have had no copy. | Once |
 | Two sites with ARP behind routers [stay silent across a cut](cuts-between-sites.md#not-mended). | |
 | A returning server took over 2 s from its join to its first renewal, on a busy kernel. It now has 4 s; opening the packet rings is suspected. | 6 times in one run |
-| With 36 servers on 12 cores, at a load of 120, the cluster never finished starting: 170 fences, with leases that lapsed although they had grown to 640 ms, and others for "starved" or "no signalling". | Once |
 | `go test ./internal/sim -run LoanSeeds -first 5697 -seeds 1`: with sites 120 ms apart and saves of 240 ms, a hunt group's last member rang for 0.2 s, since its time had run during the saves. | 1 of 1,200 seeds |

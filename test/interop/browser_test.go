@@ -1,3 +1,5 @@
+//go:build slow
+
 package interop
 
 import (
@@ -13,9 +15,10 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
+	"stayline/internal/provision/directory"
 )
 
-// jssipVariable names JsSIP as one script. `scripts/slow browsers` makes that, and runs these tests.
+// jssipVariable names JsSIP as one script. scripts/with-browsers makes that.
 const jssipVariable = "STAYLINE_JSSIP"
 
 var chromium, firefox = browser("chromium"), browser("firefox-esr")
@@ -53,7 +56,7 @@ func withEachBrowser(t *testing.T, mode config.AddressMode, test func(*site, *mo
 
 func withEachBrowserOn(t *testing.T, mode config.AddressMode, layout network.Config, test func(*site, *model)) {
 	if os.Getenv(jssipVariable) == "" {
-		t.Skip("it is part of `scripts/slow browsers`")
+		nettest.Lacks(t, "it needs scripts/with-browsers")
 	}
 	for program, m := range map[string]*model{"chromium": chromium, "firefox-esr": firefox} {
 		t.Run(program, func(t *testing.T) {
@@ -217,5 +220,19 @@ func TestBrowserDialsThroughAMenu(t *testing.T) {
 			ann.hangUpOn(bob)
 			s.recorded(calls + 1)
 		}
+	})
+}
+
+func TestBrowsersMeetInARoom(t *testing.T) {
+	withEachBrowser(t, config.ModeARP, func(s *site, m *model) {
+		ann, bob := s.newPhone(m, setup{server: 0}), s.newPhone(chromium, setup{server: 1})
+		s.apply(directory.File{Tenants: []directory.Tenant{{Name: "acme", Domain: s.domain, Rooms: []directory.Room{{Extension: "800"}}}}})
+		for _, p := range []*phone{ann, bob} {
+			p.say(p.dial, p.uri("800"))
+			p.expect(p.connected)
+		}
+		ann.talksWith(bob)
+		s.strikeMixer(2, kill)
+		ann.talksWith(bob)
 	})
 }

@@ -1,13 +1,18 @@
 // Package codec encodes stored values and messages between nodes: one byte of format version, then CBOR.
 // Fields are tagged `cbor:"N,keyasint"`; a reader skips numbers that it does not know, so adding a field
 // needs no new version.
+//
+// The CBOR library defines the format. Calls are saved and passed on too often for its reflection, so the types that they are
+// made of are written and read here, by offset. test/fields checks that the two agree in every byte.
 package codec
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
+	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -17,20 +22,23 @@ import (
 const Version = 2
 
 var (
-	encoder = must(cbor.EncOptions{Time: cbor.TimeUnixMicro, Sort: cbor.SortBytewiseLexical}.UserBufferEncMode())
-	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	encoder = must(cbor.EncOptions{Time: cbor.TimeUnixMicro, Sort: cbor.SortBytewiseLexical}.EncMode())
+	buffers = sync.Pool{New: func() any { return new([]byte) }}
 	// SIP headers are bytes from the network, and need not be valid UTF-8.
-	decoder = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24}.DecMode())
+	decoder = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxNestedLevels: maxDepth, MaxArrayElements: maxItems, MaxMapPairs: maxItems}.DecMode())
 )
 
 // Encode panics on a type that CBOR cannot hold, which is a programming error.
-func Encode(value any) []byte {
-	buffer := buffers.Get().(*bytes.Buffer)
+func Encode(value any) []byte { return written(Append, value) }
+
+// Append is Encode into the caller's buffer.
+func Append(out []byte, value any) []byte { return appendValue(append(out, Version), value) }
+
+func written(write func([]byte, any) []byte, value any) []byte {
+	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	buffer.Reset()
-	buffer.WriteByte(Version)
-	must(buffer, encoder.MarshalToBuffer(value, buffer))
-	return bytes.Clone(buffer.Bytes())
+	*buffer = write((*buffer)[:0], value)
+	return bytes.Clone(*buffer)
 }
 
 // Decode reads what Encode wrote.
@@ -46,10 +54,15 @@ func Decode[T any](data []byte) (T, error) {
 }
 
 // EncodePart is for the MarshalCBOR of a type that is stored inside another, in a form of its own.
-func EncodePart(value any) ([]byte, error) { return encoder.Marshal(value) }
+func EncodePart(value any) ([]byte, error) { return written(appendValue, value), nil }
 
 // DecodePart is for its UnmarshalCBOR.
 func DecodePart[T any](data []byte) (value T, err error) {
+	if r := (reader{data: data}); r.value(layoutOf(reflect.TypeFor[T]()), unsafe.Pointer(&value)) && r.left() == 0 {
+		return value, nil
+	}
+	// The library reads any other spelling, and names what is wrong.
+	value = *new(T)
 	err = decoder.Unmarshal(data, &value)
 	return value, err
 }

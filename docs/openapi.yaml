@@ -123,7 +123,7 @@ components:
         gaps:
           description: The stretches that the file has as silence.
           items:
-            $ref: "#/components/schemas/RecordingGap"
+            $ref: "#/components/schemas/ListedGap"
           type:
             - array
             - "null"
@@ -569,6 +569,36 @@ components:
         - lost_packets
         - jitter_ms
         - doubt_ms
+      type: object
+    ListedGap:
+      additionalProperties: false
+      properties:
+        channel:
+          enum:
+            - caller
+            - callee
+            - both
+          type: string
+        length_ms:
+          format: int64
+          type: integer
+        offset_ms:
+          format: int64
+          type: integer
+        reason:
+          enum:
+            - pause
+            - stop
+            - hold
+            - excluded
+            - codec
+            - lost
+          type: string
+      required:
+        - offset_ms
+        - length_ms
+        - reason
+        - channel
       type: object
     Lock:
       additionalProperties: false
@@ -1691,36 +1721,6 @@ components:
         - owners
         - silent_ms
         - doubt_ms
-      type: object
-    RecordingGap:
-      additionalProperties: false
-      properties:
-        channel:
-          enum:
-            - caller
-            - callee
-            - both
-          type: string
-        length_ms:
-          format: int64
-          type: integer
-        offset_ms:
-          format: int64
-          type: integer
-        reason:
-          enum:
-            - pause
-            - stop
-            - hold
-            - excluded
-            - codec
-            - lost
-          type: string
-      required:
-        - offset_ms
-        - length_ms
-        - reason
-        - channel
       type: object
     Ref:
       additionalProperties: false

@@ -123,20 +123,20 @@ func add(txn *notes.Txn, tenant notes.Tenant, note notes.Note, file sounds.File)
 
 // CallRecording is a recording as the API and the webhook show it.
 type CallRecording struct {
-	ID       string         `json:"id"`
-	Tenant   string         `json:"tenant"`
-	Call     ident.CallID   `json:"call_id"`
-	From     string         `json:"from"`
-	To       string         `json:"to"`
-	Parties  []string       `json:"parties" doc:"The tenant's phones and outside numbers that were recorded."`
-	At       time.Time      `json:"at" doc:"When the file begins."`
-	LengthMS int64          `json:"length_ms"`
-	LostMS   int64          `json:"lost_ms" doc:"The length of the gaps whose reason is lost."`
-	Gaps     []RecordingGap `json:"gaps" doc:"The stretches that the file has as silence."`
+	ID       string       `json:"id"`
+	Tenant   string       `json:"tenant"`
+	Call     ident.CallID `json:"call_id"`
+	From     string       `json:"from"`
+	To       string       `json:"to"`
+	Parties  []string     `json:"parties" doc:"The tenant's phones and outside numbers that were recorded."`
+	At       time.Time    `json:"at" doc:"When the file begins."`
+	LengthMS int64        `json:"length_ms"`
+	LostMS   int64        `json:"lost_ms" doc:"The length of the gaps whose reason is lost."`
+	Gaps     []ListedGap  `json:"gaps" doc:"The stretches that the file has as silence."`
 }
 
-// RecordingGap is a Gap in a CallRecording.
-type RecordingGap struct {
+// ListedGap is a Gap in a CallRecording.
+type ListedGap struct {
 	OffsetMS int64  `json:"offset_ms"`
 	LengthMS int64  `json:"length_ms"`
 	Reason   string `json:"reason" enum:"pause,stop,hold,excluded,codec,lost"`
@@ -147,11 +147,11 @@ type RecordingGap struct {
 func (r Recording) Shown() CallRecording {
 	shown := CallRecording{
 		ID: r.ID.String(), Tenant: r.Tenant.Name, Call: r.ID.Call, From: r.From, To: r.To, Parties: append([]string{}, r.Parties...),
-		At: r.Began(), LengthMS: r.LengthMS, Gaps: []RecordingGap{},
+		At: r.Began(), LengthMS: r.LengthMS, Gaps: []ListedGap{},
 	}
 	for _, gap := range r.Gaps {
 		length := gap.UntilMS - gap.FromMS
-		if shown.Gaps = append(shown.Gaps, RecordingGap{gap.FromMS, length, gap.Reason.String(), gap.Sides.String()}); gap.Reason == Lost {
+		if shown.Gaps = append(shown.Gaps, ListedGap{gap.FromMS, length, gap.Reason.String(), gap.Sides.String()}); gap.Reason == Lost {
 			shown.LostMS += length
 		}
 	}

@@ -103,7 +103,7 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 		}
 	}
 	for _, reason := range []string{"lost", "pause"} {
-		if !slices.ContainsFunc(made.Gaps, func(gap recording.RecordingGap) bool { return gap.Reason == reason }) {
+		if !slices.ContainsFunc(made.Gaps, func(gap recording.ListedGap) bool { return gap.Reason == reason }) {
 			t.Errorf("it lists no gap for %q", reason)
 		}
 	}

@@ -17,7 +17,7 @@ func (y *story) record(from, to float64) *judge.Recording {
 	e.Audio.Accepted, e.Audio.Sent = 1, uint64(packets(c.Ended))
 	r := &judge.Recording{CallRecording: recording.CallRecording{
 		Call: "c1", At: time.Unix(0, int64(c.Answered)), LengthMS: c.Ended.Sub(c.Answered).Milliseconds(),
-		Gaps: []recording.RecordingGap{{OffsetMS: at(from).Sub(c.Answered).Milliseconds(), LengthMS: int64(1000 * (to - from)), Reason: "lost"}},
+		Gaps: []recording.ListedGap{{OffsetMS: at(from).Sub(c.Answered).Milliseconds(), LengthMS: int64(1000 * (to - from)), Reason: "lost"}},
 	}}
 	r.Runs[0] = []trace.Run{
 		{Speaker: movedEnd, From: c.Answered, To: at(from), First: 1, Last: packets(at(from))},

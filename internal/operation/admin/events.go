@@ -10,7 +10,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"stayline/internal/base/level"
 	"stayline/internal/events/feed"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
@@ -46,7 +45,7 @@ func (s *eventsAPI) tenant(ctx context.Context, asked string) (notes.Tenant, err
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	name, err := scope(ctx, asked)
-	if err = cmp.Or(err, s.upgrade.needs(ctx, level.Two, "the stream of events")); err != nil || name == "" {
+	if err = cmp.Or(err, s.upgrade.needsLevelTwo(ctx, "the stream of events")); err != nil || name == "" {
 		return notes.Tenant{}, err
 	}
 	dir, err := s.provisioning.latest(ctx)

@@ -25,10 +25,10 @@ type OrderTo struct {
 	Tenant string `query:"tenant" doc:"For which of the call's tenants an operator acts; by default the caller's."`
 }
 
-// needs refuses what a cluster below a level cannot do.
-func (s *upgradeAPI) needs(ctx context.Context, least level.Level, what string) error {
+// needsLevelTwo refuses what a cluster below that level cannot do.
+func (s *upgradeAPI) needsLevelTwo(ctx context.Context, what string) error {
 	return s.allows(ctx, func(l level.Level) error {
-		if err := l.Require(least, what); err != nil {
+		if err := l.Require(level.Two, what); err != nil {
 			return refuse(http.StatusConflict, "%v", err)
 		}
 		return nil
@@ -38,7 +38,7 @@ func (s *upgradeAPI) needs(ctx context.Context, least level.Level, what string) 
 // order returns once a call has carried an order out and saved that. It follows the call if that changes hands meanwhile.
 func (s *callsAPI) order(ctx context.Context, to OrderTo, given order.Order) error {
 	tenant, err := scope(ctx, to.Tenant)
-	if err = cmp.Or(err, s.provisioning.upgrade.needs(ctx, level.Two, "an order to a call")); err != nil {
+	if err = cmp.Or(err, s.provisioning.upgrade.needsLevelTwo(ctx, "an order to a call")); err != nil {
 		return err
 	}
 	for given.Key = cmp.Or(to.Key, rand.Text()); ; {

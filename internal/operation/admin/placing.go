@@ -11,7 +11,6 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/call/order"
 	"stayline/internal/cluster"
@@ -38,7 +37,7 @@ type newCallInput struct {
 
 func (s *callsAPI) place(ctx context.Context, in *newCallInput) (placed api.PlacedCall, _ error) {
 	tenant, err := scope(ctx, in.Body.Tenant)
-	if err = cmp.Or(err, s.provisioning.upgrade.needs(ctx, level.Two, "placing a call")); err != nil {
+	if err = cmp.Or(err, s.provisioning.upgrade.needsLevelTwo(ctx, "placing a call")); err != nil {
 		return placed, err
 	}
 	dir, err := s.provisioning.latest(ctx)

@@ -12,7 +12,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/call/order"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
@@ -46,7 +45,7 @@ func recordingRoutes(r router, all *service) {
 }
 
 func (s *recordingsAPI) directory(ctx context.Context) (*directory.Snapshot, error) {
-	if err := s.upgrade.needs(ctx, level.Two, "recording"); err != nil {
+	if err := s.upgrade.needsLevelTwo(ctx, "recording"); err != nil {
 		return nil, err
 	}
 	return s.provisioning.latest(ctx)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"stayline/internal/base/level"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
@@ -60,7 +59,7 @@ func answersWAV(r router, paths ...string) {
 
 // directory refuses below the level of voicemail.
 func (s *voicemailAPI) directory(ctx context.Context) (*directory.Snapshot, error) {
-	if err := s.upgrade.needs(ctx, level.Two, "voicemail"); err != nil {
+	if err := s.upgrade.needsLevelTwo(ctx, "voicemail"); err != nil {
 		return nil, err
 	}
 	return s.provisioning.latest(ctx)

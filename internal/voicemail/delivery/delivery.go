@@ -60,6 +60,7 @@ func Run(ctx context.Context, cfg Config) {
 		{Name: "voicemail_deliver", Every: pollEvery, Do: (&deliverer{Config: cfg, tasks: &tasks}).round},
 		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{cfg}).sender().round},
 		{Name: "recording_webhook", Every: pollEvery, Do: cfg.hooks().round},
+		{Name: "events_expire", Every: expireEvery, Do: cfg.forget},
 		{Name: "voicemail_expire", Every: time.Second, Do: (&expirer{Config: cfg}).round},
 	} {
 		round := task.Do

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -114,6 +115,27 @@ func TestAnOfferRingsAfterTwoSaves(t *testing.T) {
 		w.await("an offer", func() bool { return len(agent.Calls) > 0 })
 		expect(w, "the saves", w.saves-before, 2)
 	})
+}
+
+// An ACK that waits behind a save can be lost with its server, and the call is then billed short.
+func TestNoSecondSaveFollowsAnAnswerAtOnce(t *testing.T) {
+	for _, number := range []string{"600", "*24"} {
+		scripted(t, func(w *world) {
+			w.withQueue(directory.Queue{})
+			answered := 0
+			w.delayed = func(data []byte) bool {
+				if answered == 0 && bytes.HasPrefix(data, []byte("SIP/2.0 200")) {
+					answered = w.saves
+					return true
+				}
+				return false
+			}
+			w.phone("101").Dial(number)
+			w.wait(50 * time.Millisecond) // The anchor's first report, at 100 ms, needs a save.
+			expect(w, "the saves for "+number, w.saves, answered)
+			w.wait(5 * time.Second)
+		})
+	}
 }
 
 func TestAColleaguePicksAnOfferUp(t *testing.T) {

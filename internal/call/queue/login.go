@@ -58,7 +58,7 @@ func (l *Login) Next(w script.World, last script.Outcome) []script.Verb {
 		return []script.Verb{answer, script.Play(spoken.NoAgent), script.HangUp(routing.NotFound)}
 	}
 	change := l.Status.Set(notes.TenantOf(w.Directory, w.Tenant).Agent(w.Caller.Extension), w.Now)
-	return []script.Verb{script.Commit(change), answer, script.Play(confirmations[l.Status]), script.HangUp(routing.Completed)}
+	return []script.Verb{script.Commit(change).Thrift(), answer, script.Play(confirmations[l.Status]), script.HangUp(routing.Completed)}
 }
 
 // Complete implements script.Program.

@@ -180,7 +180,7 @@ func (s *Script) Advance(w World, p Program) Effects {
 		}
 	}
 	effects := s.effects
-	if s.thrifty && (s.Doing() == Waits || s.Doing() == Offers) {
+	if s.thrifty && (s.Doing() == Waits || s.Doing() == Offers || s.Doing() == Answers && s.Phase == waiting) {
 		effects.Save = false
 	}
 	s.effects, s.thrifty = Effects{}, false

@@ -48,7 +48,8 @@ type Verb struct {
 	Call     ident.CallID            `cbor:"13,keyasint,omitempty"`
 	Agents   []directory.Destination `cbor:"120,keyasint,omitempty"`
 	Keys     string                  `cbor:"121,keyasint,omitempty"`
-	// Thrifty is for a Commit. A Wait or an Offer after it begins without a save, since an heir gets the same result again.
+	// Thrifty is for a Commit. A Wait, an Offer or an accepted caller's Answer after it begins without a save, since an heir gets the
+	// same result again. The caller's ACK would wait behind that save.
 	Thrifty bool `cbor:"122,keyasint,omitempty"`
 	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm. It has an Answer
 	// take a caller who cannot hear prompts.

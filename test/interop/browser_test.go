@@ -236,3 +236,19 @@ func TestBrowsersMeetInARoom(t *testing.T) {
 		ann.talksWith(bob)
 	})
 }
+
+func TestBrowserWaitsInAQueueForABrowser(t *testing.T) {
+	withEachBrowser(t, config.ModeARP, func(s *site, m *model) {
+		caller, agent := s.newPhone(m, setup{server: 0}), s.newPhone(m, setup{server: 1})
+		queue := directory.Queue{Extension: "600", Agents: []directory.Destination{directory.Destination(agent.Extension)}, RingSeconds: 60}
+		s.apply(directory.File{Tenants: []directory.Tenant{{Name: "acme", Domain: s.domain, Queues: []directory.Queue{queue}}}})
+		caller.say(caller.dial, caller.uri(queue.Extension))
+		pickUp := agent.rings()
+		s.takeOver(lose)
+		caller.hearsMusic()
+		pickUp()
+		caller.talksWith(agent)
+		agent.hangUpOn(caller)
+		s.recorded(1)
+	})
+}

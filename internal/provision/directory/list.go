@@ -149,6 +149,9 @@ func (s *Snapshot) exportTenants(complete bool) iter.Seq[Tenant] {
 				for i, group := range tenant.Groups {
 					tenant.Groups[i].Voicemail = group.Voicemail.withoutPIN()
 				}
+				for i, room := range tenant.Rooms {
+					tenant.Rooms[i] = room.withoutPINs()
+				}
 			}
 			if !yield(tenant) {
 				return

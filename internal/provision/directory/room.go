@@ -34,9 +34,11 @@ func (r Room) name() string                       { return r.Extension }
 func (r Room) addTo(t *Tenant)                    { t.Rooms = append(t.Rooms, r) }
 func (Room) destinations() map[string]Destination { return nil }
 
-func (r Room) listed(tenant string) any {
+func (r Room) listed(tenant string) any { return TenantRoom{tenant, r.withoutPINs()} }
+
+func (r Room) withoutPINs() Room {
 	r.PIN, r.ModeratorPIN = "", ""
-	return TenantRoom{tenant, r}
+	return r
 }
 
 func (r Room) check(e *edit, at place) { e.within(at, "max_parties", r.MaxParties, MaxParties) }

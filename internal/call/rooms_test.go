@@ -289,3 +289,14 @@ func TestASupervisorHearsOnlyTheAgentsPresentCall(t *testing.T) {
 		w.turnedAway(boss.Dial("*33100"), "busy")
 	})
 }
+
+func TestAPartyIsRecordedOnceItIsInItsRoom(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withRooms(func(t *directory.Tenant) { t.Record = "always" })
+		a := w.phone("100").Dial("800")
+		w.told(a, "enter_room_pin")
+		expect(w, "the recordings of a PIN", w.tracksRunning(), 0)
+		w.meet(w.enterRoom(a, "1234", "room_first"))
+		expect(w, "the recordings", w.tracksRunning(), 1)
+	})
+}

@@ -36,9 +36,13 @@ var roomStories = map[string]func(*stage){"room": meetAndMute, "room-moderated":
 // RoomStories lists those of rooms and supervisors. They need an Office plan.
 func RoomStories() []string { return slices.Sorted(maps.Keys(roomStories)) }
 
-// DrawRooms is DrawAnswered with those stories.
+// DrawRooms is DrawAnswered with those stories. One seed in four loses a whole site instead.
 func DrawRooms(seed uint64) Plan {
 	plan, r := DrawAnswered(seed), rand.New(rand.NewPCG(seed, 38))
+	if r.IntN(4) == 0 {
+		plan = DrawSites(seed)
+		plan.Office, plan.Unfinished = true, false
+	}
 	for i := range plan.Calls {
 		plan.Calls[i] = pick(r, RoomStories()...)
 	}

@@ -17,6 +17,10 @@ const (
 
 	Beep Cue = 0x1f + iota
 	Saved
+	Welcome
+	Muted
+	Whispering
+	Joined
 	FirstMenu
 )
 

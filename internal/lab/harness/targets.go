@@ -64,6 +64,13 @@ func (h *harness) resolve(ctx context.Context, plan scenario.Fault, status []api
 		if ranked, err = h.adopters(ctx, id); err != nil {
 			return nil, err
 		}
+	case scenario.LargestRoomHolder:
+		holder, err := h.roomHolder(ctx)
+		if err != nil {
+			return nil, err
+		}
+		ranked, _ = h.rank(plan, status)
+		ranked = slices.Insert(ranked, 0, holder)
 	case scenario.BusiestQueueHolder:
 		servers, _ := h.rank(plan, status)
 		var err error

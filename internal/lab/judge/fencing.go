@@ -28,7 +28,7 @@ func (j *judge) judgeStaleActions() {
 	}
 	newest := map[string]uint32{}
 	for _, event := range j.events {
-		if odd := event.OddAudio; odd != nil && odd.Kind != trace.WrongCallAudio {
+		if odd := event.OddAudio; odd != nil && odd.Kind != trace.WrongCallAudio && odd.Kind != trace.OverheardAudio {
 			j.count(scenario.StaleActionsAccepted, "call %d, end %d: %s audio from %v at %v, %v old", odd.Call, odd.End, odd.Kind, odd.From, event.At, odd.Age)
 		}
 		if binding := event.TrunkBinding; binding != nil && accepted(binding.Status) {

@@ -81,6 +81,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 	j.judgeQueues()
 	j.judgeEntries()
 	j.judgeMessages()
+	j.judgeMixes()
 	j.judgeRecordings()
 	j.judgeProbes()
 	j.judgeRegistrations()

@@ -102,6 +102,7 @@ var broken = []doctored{
 	{"phone taken for three devices after it lost power once", scenario.DoubleRegistrations, func(y *story) { y.reboot(7); y.bind("a", "b", "c") }},
 	{"reused CSeq", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{DialogError: &trace.DialogError{Kind: "cseq"}}) }},
 	{"crossed audio", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{OddAudio: &trace.OddAudio{Kind: trace.WrongCallAudio}}) }},
+	{"overheard voice", scenario.OverheardAudio, func(y *story) { y.log(11, trace.Event{OddAudio: &trace.OddAudio{Kind: trace.OverheardAudio}}) }},
 	{"end still up", scenario.StuckCalls, func(y *story) { y.ends[localEnd].Cause = trace.Stuck }},
 	{"call still stored", scenario.StuckCalls, func(y *story) { y.observed.LiveCalls = []ident.CallID{"c1"} }},
 	{"phone did not ring", scenario.UnreachableRegistrations, func(y *story) { y.calls[4].Rang = 0 }},

@@ -101,6 +101,7 @@ type Traffic struct {
 	MessageLack       Spread   `json:"message_lack_ms,omitzero"` // Of those.
 	Queued            Queued   `json:"queued,omitzero"`
 	Recorded          Recorded `json:"recorded,omitzero"`
+	Mixed             Mixed    `json:"mixed,omitzero"`
 	Parked            int      `json:"parked,omitempty"`
 	Setup             Spread   `json:"setup_ms"`
 	Boot              Spread   `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.

@@ -79,7 +79,7 @@ func (j *judge) judgeGap(c *call, e *end, gap *trace.Gap) (worst time.Duration) 
 		}
 		worst = max(worst, limited)
 	}
-	for _, f := range c.faults {
+	for _, f := range j.silencers(c) {
 		if !f.felt(gap.From, gap.To) {
 			continue
 		}

@@ -60,6 +60,9 @@ func (r *Report) Summary() string {
 		line("%d callers joined queues, %d were answered, %d waited through a fault, %d in the longest line; a free agent rang in p50 %.0f, p99 %.0f ms, and around faults %.0f ms at most",
 			q.Joined, q.Answered, q.Hit, q.LongestLine, q.Offer.P50, q.Offer.P99, q.OfferInFault.Worst)
 	}
+	if m := r.Traffic.Mixed; m != (Mixed{}) {
+		line("%d parties in rooms, of whom %d muted themselves; %d supervisors, who whispered %d times", m.Parties, m.Mutes, m.Supervisors, m.Whispers)
+	}
 	if r.Lab.Shares > 0 {
 		line("%d calls, %d records; the lab ran %.0f ms late at most and dropped %d of %d packets",
 			r.Traffic.Calls, r.Traffic.Records, max(r.Lab.AudioLate, r.Lab.SignalLate), r.Lab.Drops, r.Lab.Sent)

@@ -73,6 +73,7 @@ func (p *Population) provisionAnswered(file *directory.File) {
 			})
 			tenant.Numbers = append(tenant.Numbers, directory.Number{Number: MailboxNumber(t), Destination: "voicemail:" + Mailbox})
 		}
+		s.provisionRooms(tenant, t, sound)
 		if s.Actions.Park > 0 {
 			tenant.Parking = &directory.Parking{Extension: parkingExtension, Slots: p.Tenants[t].Slots(), ReturnSeconds: 3600}
 		}

@@ -164,6 +164,7 @@ func (s *Scenario) checkCalls(c *checker) {
 	within(c, "actions_per_call_minute.dtmf", s.Actions.DTMF, 0, 600)
 	within(c, "actions_per_call_minute.refresh", s.Actions.Refresh, 0, 600)
 	within(c, "actions_per_call_minute.park", s.Actions.Park, 0, 600)
+	within(c, "actions_per_call_minute.listen", s.Actions.Listen, 0, 600)
 	within(c, "actions_per_call_minute.pause_recording", s.Actions.PauseRecording, 0, 60)
 	if s.ConcurrentCalls == 0 {
 		return
@@ -171,9 +172,9 @@ func (s *Scenario) checkCalls(c *checker) {
 	mix := s.CallMix
 	c.whole("call_mix", map[string]float64{
 		"inbound": mix.Inbound, "outbound": mix.Outbound, "internal": mix.Internal, "ring_group": mix.RingGroup, "forwarded": mix.Forwarded,
-		"menu": mix.Menu, "queue": mix.Queue, "voicemail": mix.Voicemail,
+		"menu": mix.Menu, "queue": mix.Queue, "voicemail": mix.Voicemail, "conference": mix.Conference,
 	})
-	c.require(s.Trunks > 0 || mix.Inbound+mix.Outbound+mix.RingGroup+mix.Forwarded+mix.Menu+mix.Queue+mix.Voicemail == 0, "call_mix", "has carrier calls, but there are no trunks")
+	c.require(s.Trunks > 0 || mix.Inbound+mix.Outbound+mix.RingGroup+mix.Forwarded+mix.Menu+mix.Queue+mix.Voicemail+mix.Conference == 0, "call_mix", "has carrier calls, but there are no trunks")
 	c.require(s.Numbers > 0 || mix.Inbound == 0, "call_mix.inbound", "is above 0, but there are no numbers")
 }
 
@@ -201,10 +202,11 @@ func (s *Scenario) checkFault(c *checker, i int) {
 	if kind, id := fault.Target.Split(); kind == SameAs || kind == AdopterOf {
 		refer("target", id)
 	} else {
-		oneOf(c, at+"target", fault.Target, BusiestServer, BusiestTrunkHolder, BusiestNumberHolder, BusiestQueueHolder, MostRegistrations,
+		oneOf(c, at+"target", fault.Target, BusiestServer, BusiestTrunkHolder, BusiestNumberHolder, BusiestQueueHolder, LargestRoomHolder, MostRegistrations,
 			StoreLeader, StoreFollower, StoreMajority, StoreLeaderSite, BusiestSite, BusiestRack, Tiebreaker, RandomServer, OldestServer, SameAs+":ID", AdopterOf+":ID")
 		c.require(kind != Tiebreaker || s.Network.TiebreakerRTT > 0, at+"target", "needs network.tiebreaker_rtt_ms")
 		c.require(kind != BusiestQueueHolder || s.Queues > 0, at+"target", "needs queues")
+		c.require(kind != LargestRoomHolder || s.CallMix.Conference > 0, at+"target", "needs call_mix.conference")
 		c.require(kind != BusiestTrunkHolder || s.Trunks > 0, at+"target", "needs trunks")
 		c.require(kind != BusiestNumberHolder || s.Trunks > 0 && s.Numbers > 0, at+"target", "needs numbers and trunks")
 	}

@@ -85,6 +85,7 @@ const (
 	BusiestServer       Target = "busiest_server"
 	BusiestTrunkHolder  Target = "busiest_trunk_holder"
 	BusiestQueueHolder  Target = "busiest_queue_holder"
+	LargestRoomHolder   Target = "largest_room_holder"
 	BusiestNumberHolder Target = "busiest_number_holder"
 	MostRegistrations   Target = "most_registrations"
 	StoreLeader         Target = "store_leader"

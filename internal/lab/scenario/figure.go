@@ -31,6 +31,7 @@ const (
 	OfferDelayMax            Figure = "offer_delay_ms_max"
 	WrongDigits              Figure = "wrong_digits"
 	LostMessages             Figure = "lost_messages"
+	OverheardAudio           Figure = "overheard_audio"
 	RecordingGap             Figure = "recording_gap_ms"
 	WrongRecordings          Figure = "wrong_recordings"
 )
@@ -53,11 +54,11 @@ var PassFigures = []Figure{
 	DoubleRegistrations, DialogErrors, StuckCalls, UnreachableRegistrations, BystanderReregisters, MissingRecords,
 	DuplicateRecords, WrongBills, MissingReinvites, NeedlessReinvites, WrongRefusals, FalseTakeovers,
 	LostPlaces, DoubleOffers, WrongReports, OfferDelayMax,
-	LostRingingCalls, WrongDigits, LostMessages, RecordingGap, WrongRecordings,
+	LostRingingCalls, WrongDigits, LostMessages, OverheardAudio, RecordingGap, WrongRecordings,
 }
 
 // ZeroUnlessLimited are the figures whose limit is 0 in a scenario that gives none.
-var ZeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, WrongRecordings, LostMessages}
+var ZeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, WrongRecordings, LostMessages, OverheardAudio}
 
 // GoalFigures are only reported.
 var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP50, SetupP99, OfferP99, RefusedShare, RecordError}

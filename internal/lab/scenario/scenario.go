@@ -157,6 +157,8 @@ type CallMix struct {
 	Menu      float64 `yaml:"menu,omitempty"`
 	Queue     float64 `yaml:"queue,omitempty"`
 	Voicemail float64 `yaml:"voicemail,omitempty"`
+
+	Conference float64 `yaml:"conference,omitempty"`
 }
 
 // Actions are rates for each minute of an answered call.
@@ -167,6 +169,7 @@ type Actions struct {
 	DTMF             float64 `yaml:"dtmf"`
 	Refresh          float64 `yaml:"refresh"`
 	Park             float64 `yaml:"park,omitempty"`
+	Listen           float64 `yaml:"listen,omitempty"`
 	PauseRecording   float64 `yaml:"pause_recording,omitempty"`
 }
 

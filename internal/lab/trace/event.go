@@ -60,6 +60,8 @@ const (
 	Forwarded    Kind = "forwarded"
 	Menu         Kind = "menu"
 	Queue        Kind = "queue"
+	Conference   Kind = "conference"
+	Supervision  Kind = "supervision" // Listens to a colleague's call.
 	Voicemail    Kind = "voicemail"
 	Retrieval    Kind = "retrieval"    // Dials the slot of a parked call.
 	Consultation Kind = "consultation" // The second call of an attended transfer.
@@ -101,6 +103,8 @@ type Call struct {
 	// Lost says why an answered call ended against its parties' will; empty if it did not.
 	Lost  string `json:"lost,omitempty"`
 	Audio bool   `json:"audio,omitempty"`
+	// Mixed says that its audio has passed through a mixer.
+	Mixed bool `json:"mixed,omitempty"`
 	// Parent is the call being transferred, for a Consultation or a Retrieval. Joined says that the transfer made the two one.
 	Parent CallID `json:"parent,omitempty"`
 	Joined bool   `json:"joined,omitempty"`
@@ -195,7 +199,7 @@ type Request struct {
 type Action struct {
 	End     EndID  `json:"end"`
 	Call    CallID `json:"call"`
-	Kind    string `json:"kind"` // hold, resume, refresh, dtmf, park, blind_transfer or attended_transfer.
+	Kind    string `json:"kind"` // hold, resume, refresh, dtmf, park, mute, whisper, join, blind_transfer or attended_transfer.
 	Started Time   `json:"started"`
 	Status  int    `json:"status"` // 200 for success, 0 for no answer, 487 for a transfer that the transferor gave up.
 }
@@ -237,6 +241,7 @@ const (
 	DuplicateAudio = "duplicate"  // A packet that the end already had.
 	StaleAudio     = "stale"      // A packet held back for over a second, or overtaken by one sent 200 ms later.
 	WrongCallAudio = "wrong_call" // A packet of someone who is not in this call.
+	OverheardAudio = "overheard"  // A voice in a mix that this end must not hear.
 )
 
 // OddAudio is a packet that passed an end's filters and should never have come. An end logs at most one of a kind

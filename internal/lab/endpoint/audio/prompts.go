@@ -11,6 +11,9 @@ import (
 type attention struct {
 	cue   cue.Cue // In the last packet.
 	onCue func(cue.Cue)
+
+	wanted, forbidden Marks
+	overheard         bool
 }
 
 // ListenToCluster is Listen for prompts and music. It calls onCue, which must not block, as each cue begins.
@@ -22,9 +25,11 @@ func (s *Stream) ListenToCluster(patience time.Duration, impatient func(), onCue
 }
 
 func (s *Stream) hearCluster(payload []byte, at trace.Time) {
-	a := s.ear.attention
-	s.noteSilence(at, false)
-	if heard := cue.In(payload); heard != a.cue {
+	a, heard := s.ear.attention, cue.In(payload)
+	if heard != cue.None || s.hearMarks(payload, at) {
+		s.noteSilence(at, false)
+	}
+	if heard != a.cue {
 		if a.cue = heard; heard != cue.None {
 			a.onCue(heard)
 		}

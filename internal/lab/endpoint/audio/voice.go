@@ -36,6 +36,7 @@ type voice struct {
 	digit   int        // Packets of a key press still to send.
 	digitAt uint32     // Its timestamp.
 	event   byte
+	marks   Marks
 }
 
 // course is where audio goes from a time on. An invalid address means nowhere.
@@ -87,6 +88,10 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 	}
 	if v.digit > 0 {
 		s.sendDigit(l, now)
+	}
+	if v.marks != 0 {
+		s.sendMarks(l, now)
+		return
 	}
 	if s.pauses(now) {
 		v.spoke = false

@@ -21,7 +21,7 @@ const (
 func (c *call) scheduleAction() {
 	t := c.traffic
 	rates := t.Scenario.Actions
-	picker := scenario.NewPicker([]float64{rates.Hold, rates.BlindTransfer, rates.AttendedTransfer, rates.DTMF, rates.Refresh, rates.Park})
+	picker := scenario.NewPicker([]float64{rates.Hold, rates.BlindTransfer, rates.AttendedTransfer, rates.DTMF, rates.Refresh, rates.Park, rates.Listen})
 	perMinute := picker[len(picker)-1]
 	if perMinute == 0 {
 		return
@@ -29,7 +29,7 @@ func (c *call) scheduleAction() {
 	wait := scenario.Seconds(min(60*t.World.Random.ExpFloat64()/perMinute, t.Scenario.Length().Seconds())).Duration()
 	t.after(max(0, time.Until(t.runFrom))+wait, func() {
 		if c.talking() {
-			actions := []func(){c.hold, c.transferBlind, c.transferAttended, c.pressKey, c.refresh, c.park}
+			actions := []func(){c.hold, c.transferBlind, c.transferAttended, c.pressKey, c.refresh, c.park, c.supervise}
 			c.try(actions[picker.Pick(t.World.Random)])
 			c.scheduleAction()
 		}

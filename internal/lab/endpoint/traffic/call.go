@@ -199,7 +199,7 @@ func (c *call) answered() {
 	case c.Kind == trace.Queue:
 		c.joinQueue()
 		return
-	case c.Kind == trace.Menu || c.Kind == trace.Voicemail:
+	case c.Kind == trace.Menu || c.Kind == trace.Voicemail || c.Kind == trace.Conference || c.Kind == trace.Supervision:
 		c.answeredByCluster()
 		return
 	case c.pair[1] == nil || c.pair[1].Over():

@@ -108,6 +108,9 @@ func (t *Traffic) drawRoute(kind trace.Kind) (route, bool) {
 		q := t.queues.all[t.queues.picker.Pick(random)]
 		r.tenant, r.number, r.answered, r.queued = q.Tenant, q.Number, true, true
 		return r, ready
+	case trace.Conference:
+		r.number, r.answered = scenario.RoomNumber(r.tenant), true
+		return r, ready && !t.rooms[r.tenant].full()
 	case trace.Menu:
 		r.number, r.answered = scenario.MenuNumber(r.tenant), true
 		return r, ready

@@ -67,7 +67,7 @@ func (e *end) press(keys string, done func()) {
 	}
 }
 
-// answeredByCluster begins the solo of a call to a menu or a mailbox.
+// answeredByCluster begins the solo of a call to a menu, a room or a mailbox.
 func (c *call) answeredByCluster() {
 	t := c.traffic
 	switch {
@@ -76,9 +76,13 @@ func (c *call) answeredByCluster() {
 	case c.plan != trace.Answer: // The caller gives up as soon as it would have on a phone that rings.
 		c.length, c.plan = c.ringFor, trace.Answer
 	}
-	if c.Kind == trace.Menu {
+	switch c.Kind {
+	case trace.Menu:
 		c.solo = newVisit(c)
-	} else {
+	case trace.Conference:
+		c.solo = c.joinRoom()
+	case trace.Supervision:
+	default:
 		c.solo = &message{listener: listener{end: c.pair[0]}}
 	}
 	if t.settling {

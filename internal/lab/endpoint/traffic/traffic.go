@@ -53,6 +53,7 @@ type Traffic struct {
 	outside map[string][]*call
 	dialled int
 	queues  queues
+	rooms   map[int]*room
 	slots   map[int][]string // Each tenant's free ones, once it has parked a call.
 
 	arrivals                        *rand.Rand // Apart from other choices, so that faults do not change the arrivals.
@@ -77,10 +78,10 @@ type desk struct {
 func Start(config Config) *Traffic {
 	s, people := config.Scenario, config.Population
 	t := &Traffic{
-		Config: config, desk: map[int]*desk{}, calls: map[trace.CallID]*call{}, outside: map[string][]*call{}, slots: map[int][]string{},
+		Config: config, desk: map[int]*desk{}, calls: map[trace.CallID]*call{}, outside: map[string][]*call{}, slots: map[int][]string{}, rooms: map[int]*room{},
 		arrivals: rand.New(rand.NewPCG(s.Seed, 1<<32+uint64(config.World.Share))),
 		runFrom:  config.Start.Add(s.Warmup.Duration()), runTo: config.Start.Add((s.Warmup + s.Run).Duration()),
-		kinds:  scenario.NewPicker([]float64{s.CallMix.Inbound, s.CallMix.Outbound, s.CallMix.Internal, s.CallMix.RingGroup, s.CallMix.Forwarded, s.CallMix.Menu, s.CallMix.Voicemail}),
+		kinds:  scenario.NewPicker([]float64{s.CallMix.Inbound, s.CallMix.Outbound, s.CallMix.Internal, s.CallMix.RingGroup, s.CallMix.Forwarded, s.CallMix.Menu, s.CallMix.Voicemail, s.CallMix.Conference}),
 		trunks: scenario.NewPicker(s.TrunkSkew.Weights(s.Trunks)),
 	}
 	var tenantWeights, numberWeights []float64
@@ -183,7 +184,7 @@ func (t *Traffic) drawKind() trace.Kind {
 	if t.queues.share > 0 && t.arrivals.Float64() < t.queues.share {
 		return trace.Queue
 	}
-	return []trace.Kind{trace.Inbound, trace.Outbound, trace.Internal, trace.RingGroup, trace.Forwarded, trace.Menu, trace.Voicemail}[t.kinds.Pick(t.arrivals)]
+	return []trace.Kind{trace.Inbound, trace.Outbound, trace.Internal, trace.RingGroup, trace.Forwarded, trace.Menu, trace.Voicemail, trace.Conference}[t.kinds.Pick(t.arrivals)]
 }
 
 func (t *Traffic) drawIntent(kind trace.Kind) intent {

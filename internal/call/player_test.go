@@ -152,9 +152,10 @@ func (w *world) choose(c *calltest.Call, prompt, keys, next string) {
 
 // books is the ledger's notes and the store of sounds.
 type books struct {
-	notes map[string][]byte
-	last  map[ident.CallID]call.Committed
-	taped map[string]time.Duration
+	notes    map[string][]byte
+	last     map[ident.CallID]call.Committed
+	taped    map[string]time.Duration
+	appended []notes.Note
 	// full loses what is recorded, and hung fails every question.
 	full, hung bool
 }
@@ -200,7 +201,11 @@ func (b *books) transact(txn *notes.Txn) notes.Result {
 		}
 	}
 	for _, note := range txn.Put {
-		b.notes[note.Key] = note.Value
+		if _, appends := note.Appends(); appends {
+			b.appended = append(b.appended, note)
+		} else {
+			b.notes[note.Key] = note.Value
+		}
 	}
 	for _, add := range txn.Add {
 		b.notes[add.Key] = binary.AppendVarint(nil, notes.Count(b.notes[add.Key])+add.N)

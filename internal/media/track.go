@@ -25,7 +25,9 @@ const (
 	// Channels is how many a Track has.
 	Channels = 2
 	// Absent stands in a Track for a sample that never came. It is µ-law's second zero, and so plays as Quiet does.
-	Absent, Quiet = 0x7f, 0xff
+	Absent = 0x7f
+	// Quiet is a sample of silence.
+	Quiet = 0xff
 	// PartBytes is the size of the parts in which a Track is stored, so that no file need be longer.
 	PartBytes = int64(time.Hour/time.Second) * SampleRate
 )

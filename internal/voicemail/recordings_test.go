@@ -11,7 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
+	"stayline/internal/call/order"
+	"stayline/internal/events"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -114,4 +117,17 @@ func TestARecordingsWebhookIsToldUntilItListensAndTheRecordingLeavesWithItsTenan
 	s.provisionRecording(directory.Tenant{}, map[string]time.Time{"acme": time.Now()})
 	s.awaitDisks(1, 0)
 	must(s.catalog().Get(t.Context(), others))
+}
+
+func TestMembersForgetOldEventsAndTheKeysOfPlacedCalls(t *testing.T) {
+	s := newSite(t, nil)
+	log := events.LogOf(notes.Tenant{Name: "acme"})
+	var txn notes.Txn
+	for i, at := range []time.Time{s.now().Add(-25 * time.Hour), s.now().Add(time.Hour)} {
+		txn.Put = append(txn.Put, (&events.Event{At: at}).In(log), order.Order{}.Placed(ident.CallID(fmt.Sprint(i)), at))
+	}
+	s.members[0].stop() // It looks at once when it starts.
+	must(s.Commit(t.Context(), log.Open(), txn))
+	s.start(0)
+	s.await("one of each is left", func() bool { return len(s.notes(log.Entries())) == 1 && len(s.notes(order.PlacedPrefix)) == 1 })
 }

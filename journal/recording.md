@@ -1,0 +1,50 @@
+# Recording a call through a takeover
+
+## The problem
+
+A recorded call must have one playable file, which lacks at most the call's gap and 1 s and says where. Nothing of a pause may be stored. Voicemail had a tap, chunks and drafts,
+but for one channel, for an hour at most, and with a script that waits for each step. A recorded call may last seven days, and must never wait for its recording.
+
+## Where to tap
+
+| Option | For | Against |
+|---|---|---|
+| Each anchor taps what its end sends, as for voicemail | No new code in the relay | Two servers' clocks align the channels. Twice the requests to the members. A pause needs two confirmations. One tenant's recording is made at another's end. |
+| An end inside the cluster, with an anchor of its own | Any server could record | Every packet is sent once more, and a third server's death costs sound. |
+| **One anchor taps both directions** | One clock, one chunk, one confirmation. It has exactly what the tenant's end said and heard, so the announcement and a room's mix need no code. | The tap moves when that end leaves. |
+
+Only the third was built. The others lost on paper, and have no numbers.
+
+## Chunks that may overlap
+
+The first plan cut both channels at a common time, 60 ms behind the clock. After a stall the timer fires before the waiting packets are read, so all of them would have been late: either dropped,
+or placed too far on for the rest of the call. Now a turn stores whatever has come, wherever it belongs, and marks each sample that it lacks with µ-law's second zero. The members lay the chunks
+over each other sample by sample. That also joins the two holders of a drain, each of which has some of the packets.
+
+The same mark gives the gaps. They are read from the file, not from what the call believes of its faults, so a full disk or a lossy phone shows too. A sender that suppresses silence keeps its
+sequence numbers unbroken, and is told from loss by that.
+
+## The draft is not a script's transaction
+
+The ledger keeps one numbered transaction for each call, so that an heir can repeat it. A recorder's would have displaced a queue's. But a save is conditional on the call's serial, so whatever goes with
+it is applied exactly once without a number. `Effects.Notes` is that. Its price is that an heir does not learn of a refusal. It then sends chunks that have no draft, which the members delete.
+
+## The pause
+
+A standby holds a copy of the anchor's `Spec`, and would record from it for as long as a takeover lasts. So a pause is answered only once the holder has confirmed the new `Spec`, which waits for the standbys.
+The members also blank each pause when they make the file, but that alone would have left the chunks on their disks.
+
+Keys sent by INFO were in the call's saved value while on their way, and so in the log. In a pause the value has a placeholder, and an heir refuses the key. Codes such as `*1` during a call were left out for the same
+reason: an anchor that collects keys has the call store the last one.
+
+The simulation paused every call at random, and found one wrong guess in 4 of its first 300 seeds. A consultation's pause was carried into the call that it joined, where nobody knew to resume it.
+
+## Codecs
+
+No decoder for G.722 or G.729 is to be had without cgo. Taking them out of the offer would fail calls to an end that has nothing else, so they are only moved to the back.
+If the callee picks one anyway, it is asked to change, and the caller follows only if it agrees. At first the callee's trial ended as soon as it agreed. With a crash at that step, the heir's two re-INVITEs
+made the ends swap codecs and settle on G.729 again. Both trials now stay until both ends have changed.
+
+## What is left
+
+Each recording is two notes in the ledger's memory, and each member's repair reads all names after a change. That was tried for 100,000 messages. Millions of recordings would need their index in the archive.

@@ -52,10 +52,11 @@ func (r *Relay) candidates(ip netip.Addr) iter.Seq[netip.AddrPort] {
 	first, count := firstAnchor(r.config.Media), anchorsIn(r.config.Media)
 	return func(yield func(netip.AddrPort) bool) {
 		size, share := count/shares, int(r.view.Addresses[ip].Epoch%shares)
-		for range min(pickyProbes, 4*size) {
-			at := netip.AddrPortFrom(ip, uint16(first+2*(share*size+rand.IntN(size))))
-			if r.anchors.Get(at) == nil && !yield(at) {
-				return
+		if low, taken := first+2*share*size, r.taken[ip]; r.taken.anyIdle(ip, low, low+2*size) {
+			for range min(pickyProbes, 4*size) {
+				if port := low + 2*rand.IntN(size); !taken.has(port) && !yield(netip.AddrPortFrom(ip, uint16(port))) {
+					return
+				}
 			}
 		}
 		start := first + 2*rand.IntN(count)

@@ -55,6 +55,7 @@ func (r *Relay) reserve(at netip.AddrPort) *anchor {
 	a := &anchor{at: at, state: reserved, expires: r.now() + reserveTime}
 	r.anchors.Set(at, a)
 	r.busy.set(at, true)
+	r.taken.set(at, true)
 	return a
 }
 
@@ -192,6 +193,7 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 func (r *Relay) discard(a *anchor) {
 	r.remove(a)
 	r.anchors.Set(a.at, nil)
+	r.taken.set(a.at, false)
 }
 
 func (r *Relay) discardReleased(ip netip.Addr) {

@@ -36,10 +36,10 @@ func (r *Relay) keepHouse(ctx context.Context) {
 // sweep takes the relay's lock for one anchor at a time, so that no Install waits for all of it.
 func (r *Relay) sweep() {
 	r.chooseWitnesses()
-	idle := true
+	idle, now := true, r.now()
 	for a := range r.anchors.All() {
 		a.prompted, idle = 0, false
-		if r.expire(a); !r.onLoan(a) {
+		if r.expire(a, now) == installed && !r.onLoan(a) {
 			r.report(a)
 		}
 	}
@@ -64,10 +64,11 @@ func (r *Relay) gives(ip netip.Addr) bool {
 	return r.view.Addresses[ip].Giver == r.config.Incarnation && !r.tenures[ip].held
 }
 
-func (r *Relay) expire(a *anchor) {
+// expire returns the state in which it leaves the anchor.
+func (r *Relay) expire(a *anchor, now time.Duration) state {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch now := r.now(); {
+	switch {
 	case r.anchors.Get(a.at) != a:
 	case a.state != installed:
 		if now > a.expires && (a.state != released || !r.gives(a.at.Addr())) {
@@ -78,4 +79,5 @@ func (r *Relay) expire(a *anchor) {
 	case now > a.expires:
 		r.remove(a)
 	}
+	return a.state
 }

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 )
 
-// busyPorts holds, for each address, a bit for every anchor that is neither free nor resting.
+// busyPorts holds, for each address, a bit for every anchor that cannot be had.
 type busyPorts map[netip.Addr]*evenPorts
 
 type evenPorts [1 << 16 / 2 / 64]uint64
@@ -19,6 +19,17 @@ func (b busyPorts) set(at netip.AddrPort, busy bool) {
 	if *word &^= bit; busy {
 		*word |= bit
 	}
+}
+
+// has may be called on nil.
+func (p *evenPorts) has(port int) bool { return p != nil && p[port/2/64]>>(port/2%64)&1 != 0 }
+
+// anyIdle reports whether idle would yield a port.
+func (b busyPorts) anyIdle(ip netip.Addr, first, end int) bool {
+	for range b.idle(ip, first, end) {
+		return true
+	}
+	return false
 }
 
 // idle yields the even ports from first up to end that are not busy.

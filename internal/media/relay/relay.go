@@ -97,7 +97,8 @@ type Relay struct {
 	loans     map[netip.Addr]loan            // See Lend.
 	inherited map[netip.AddrPort]ident.Epoch // See passReserve.
 	anchors   engine.Table[anchor]
-	busy      busyPorts
+	busy      busyPorts // Neither free nor resting.
+	taken     busyPorts // Not free.
 	// speakers holds the streams that each port last had, long after its anchors are gone.
 	speakers engine.Table[latch.Speakers]
 	unopened []*anchor // Reserved on a held address, with the port still to be opened.
@@ -127,7 +128,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 	r := &Relay{
 		config: c, timer: timer, stopped: make(chan struct{}), names: &stream.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), queries: make(chan *anchor, 1<<14), reserved: make(chan struct{}, 1),
-		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{}, cued: make(chan struct{}, 1),
+		view: &cluster.View{}, busy: busyPorts{}, taken: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{}, cued: make(chan struct{}, 1),
 		inherited: map[netip.AddrPort]ident.Epoch{}, handshakes: newHandshakes(),
 	}
 	r.prober.peers = map[ident.Incarnation]*probed{}

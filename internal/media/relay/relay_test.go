@@ -269,7 +269,7 @@ func TestAnchorOutlivesItsOwnersFenceForATime(t *testing.T) {
 			x.Relay.mu.Lock()
 			anchor.expires -= by
 			x.Relay.mu.Unlock()
-			x.expire(anchor)
+			x.expire(anchor, x.now())
 		}
 	}
 	age(reserveTime / 2)

@@ -18,7 +18,10 @@ const (
 	// A snapshot is due when the log since the last is this many times its size. That bounds both the share of
 	// the work that goes into snapshots, and what a restart must apply.
 	logPerSnapshot = 3
-	snapshotRetry  = time.Second
+	// A small state under a busy log would be saved every few seconds. So a log that reaches its least size at more
+	// than busyLog bytes a second may go on to busyFactor times that.
+	busyLog, busyFactor = 1 << 20, 6
+	snapshotRetry       = time.Second
 )
 
 type capture struct {
@@ -38,8 +41,9 @@ type snapshotter struct {
 	size     atomic.Int64 // Of the last snapshot.
 
 	// Only the applier uses these.
-	grown  int
-	spread float64 // Keeps the members from all saving at once.
+	grown   int
+	takenAt time.Time
+	spread  float64 // Keeps the members from all saving at once.
 }
 
 func newSnapshotter(c *core, config Config) *snapshotter {
@@ -52,13 +56,17 @@ func newSnapshotter(c *core, config Config) *snapshotter {
 // due notes that the log has grown.
 func (s *snapshotter) due(grown int) bool {
 	s.grown += grown
-	return float64(s.grown) > s.spread*float64(max(s.least, logPerSnapshot*int(s.size.Load())))
+	least := s.least
+	if time.Since(s.takenAt).Seconds()*busyLog < float64(least) {
+		least *= busyFactor
+	}
+	return float64(s.grown) > s.spread*float64(max(least, logPerSnapshot*int(s.size.Load())))
 }
 
 // take captures the state, unless the last capture is still being saved.
 func (s *snapshotter) take(state *State, point disk.Point) {
 	if point.Index > 0 && s.busy.CompareAndSwap(false, true) {
-		s.grown = 0
+		s.grown, s.takenAt = 0, time.Now()
 		state.Inspect(func(replica.Index) { s.captures <- capture{point, state.machine.Snapshot()} })
 	}
 }

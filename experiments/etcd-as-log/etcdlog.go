@@ -35,7 +35,7 @@ func followEtcdLog(ctx context.Context, root *etcd.Client) *follower {
 	go func() {
 		for clock.Pause(ctx, 100*time.Millisecond) { // It fails until the store is founded.
 			_ = root.History(ctx, logPrefix, 1, func(entry store.Entry) error {
-				batch, err := wire.Unpack(entry.Value)
+				batch, err := wire.Unpack(nil, entry.Value)
 				if err != nil {
 					return err
 				}

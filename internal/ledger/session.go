@@ -112,7 +112,8 @@ type lane struct {
 
 	mu             sync.Mutex
 	unsent         []batch
-	waiting        int // The requests in them.
+	spare          []byte // Room that the last batch of writes has left.
+	waiting        int    // The requests in them.
 	sent, answered uint64
 	sentAt         time.Duration
 	sending        bool // One caller at a time passes batches to the log, which keeps their order without holding mu.
@@ -126,7 +127,7 @@ func (l *lane) push(request coded, done receiver) {
 		return
 	}
 	if n := len(l.unsent); n == 0 || len(l.unsent[n-1].data) >= fullBatch {
-		l.unsent = append(l.unsent, batch{})
+		l.unsent, l.spare = append(l.unsent, batch{data: l.spare}), nil
 	}
 	b := &l.unsent[len(l.unsent)-1]
 	b.data, b.receivers = appendRequest(b.data, request), append(b.receivers, done)
@@ -163,7 +164,9 @@ func (l *lane) sendAndUnlock() {
 			s.cfg.Log.Read(s.ctx, b.data, l.urgent, done)
 		}
 		l.mu.Lock()
-		l.sending = false
+		if l.sending = false; l.writes && cap(b.data) <= 2*fullBatch {
+			l.spare = b.data[:0]
+		}
 	}
 }
 

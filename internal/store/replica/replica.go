@@ -27,7 +27,7 @@ var ErrTooLarge = errors.New("the request is too large for the ledger")
 
 // Machine is the state that the log replicates. Its methods are called one at a time, and must be quick.
 type Machine interface {
-	// Apply must depend on nothing but the state and the batch, which it may keep. It must know a batch that it has
+	// Apply must depend on nothing but the state and the batch, of which it must copy what it keeps. It must know a batch that it has
 	// applied before, change nothing, and return the same result for as long as the sender may wait for it.
 	// A nil result says that it cannot read the batch, and stops the member: others may have applied it.
 	Apply(index Index, batch []byte) (result []byte)

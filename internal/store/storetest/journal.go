@@ -44,7 +44,7 @@ func (j *Journal) Apply(_ replica.Index, batch []byte) []byte {
 		j.state.Length++
 		places = append(places, j.state.Length)
 		if j.state.Writers[writer] = places; batch[16] == 1 {
-			j.state.Ballast = batch
+			j.state.Ballast = slices.Clone(batch)
 		}
 	}
 	return binary.BigEndian.AppendUint64(nil, places[number])

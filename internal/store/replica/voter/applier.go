@@ -39,6 +39,7 @@ type applier struct {
 	eased   chan struct{} // The backlog has shrunk.
 	applied atomic.Uint64
 	point   disk.Point // The last entry applied.
+	spare   []byte     // The last batch.
 }
 
 func newApplier(c *core, state *State) *applier {
@@ -138,9 +139,10 @@ func (a *applier) apply(entry *raftpb.Entry) (result []byte, err error) {
 	}
 	index, content := entry.GetIndex(), entry.Data[1:]
 	if entry.Data[0] == wire.BatchEntry || entry.Data[0] == wire.LevelEntry {
-		if content, err = wire.Unpack(entry.Data); err != nil {
+		if content, err = wire.Unpack(a.spare, entry.Data); err != nil {
 			return nil, err
 		}
+		a.spare = content
 	}
 	err = a.state.advance(index, func(machine replica.Machine) error {
 		switch entry.Data[0] {

@@ -32,6 +32,7 @@ type session struct {
 	term    atomic.Uint64 // That of its first request.
 	pending atomic.Int64
 	beat    *time.Timer
+	spare   []byte // The last batch that was vetted.
 }
 
 func (v *Voter) serveClient(ctx context.Context, conn *wire.Conn) error {
@@ -98,10 +99,11 @@ func (s *session) vet(r request) (sound bool, err error) {
 	if len(r.data) == 0 || r.data[0] != wire.BatchEntry {
 		return false, errors.New("a client proposed something other than a batch")
 	}
-	batch, err := wire.Unpack(r.data)
+	batch, err := wire.Unpack(s.spare, r.data)
 	if err != nil {
 		return false, err
 	}
+	s.spare = batch
 	needs, refusal := s.machine.Vet(batch)
 	if refusal != nil {
 		r.reply(refusal)

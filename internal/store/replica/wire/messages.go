@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -61,10 +62,13 @@ const (
 
 // Pack makes an entry of a batch. The client compresses it, once for the leader's link, every disk and every memory.
 func Pack(batch []byte) []byte {
-	room := make([]byte, 1+s2.MaxEncodedLen(len(batch)))
-	room[0] = BatchEntry
-	return room[:1+len(s2.Encode(room[1:], batch))]
+	room := packingRoom.Get().(*[]byte)
+	defer packingRoom.Put(room)
+	*room = s2.Encode((*room)[:cap(*room)], batch)
+	return append([]byte{BatchEntry}, *room...)
 }
 
-// Unpack returns the batch in an entry from Pack.
-func Unpack(entry []byte) ([]byte, error) { return s2.Decode(nil, entry[1:]) }
+var packingRoom = sync.Pool{New: func() any { return new([]byte) }}
+
+// Unpack returns the batch in an entry from Pack. It uses the memory of spare, an earlier batch or nil, if that has room.
+func Unpack(spare, entry []byte) ([]byte, error) { return s2.Decode(spare, entry[1:]) }

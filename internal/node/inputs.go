@@ -10,6 +10,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/base/panics"
+	"stayline/internal/base/priority"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/cluster/peer"
@@ -25,6 +26,9 @@ const (
 	messageBacklog  = 100000
 	registerBacklog = 30000
 )
+
+// rushTime is how long no message waits for a batch, once a takeover has begun.
+const rushTime = time.Second
 
 var shed = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "stayline_input_shed_total", Help: "Inputs dropped because the server was too far behind.",
@@ -73,6 +77,7 @@ func (in *incarnation) noteServing() { in.serving.Store(in.server.Serving()) }
 func (in *incarnation) onVerdict(verdict lease.Verdict) {
 	if verdict.Kind == lease.Reported || verdict.Kind == lease.Quiet {
 		in.transport.MakeWay()
+		priority.Rush(rushTime)
 	}
 	switch verdict.Kind {
 	case lease.Fenced:

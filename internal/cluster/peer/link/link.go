@@ -25,6 +25,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/priority"
 	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
@@ -36,9 +37,12 @@ const (
 	// share of a whole provider's calls fits.
 	maxQueued = 1 << 16
 	maxFrame  = 1 << 18
-	dialTime  = time.Second
-	redial    = 50 * time.Millisecond
-	gatePoll  = 5 * time.Millisecond
+	// recordSize is TLS's. A buffer of more than maxSpare is not kept for the next write.
+	recordSize = 16 << 10
+	maxSpare   = 1 << 18
+	dialTime   = time.Second
+	redial     = 50 * time.Millisecond
+	gatePoll   = 5 * time.Millisecond
 	// stuckTime gives up on a connection that delivers nothing: after a partition, a new one is
 	// quicker than TCP's backed-off retransmission.
 	stuckTime = time.Second
@@ -165,7 +169,7 @@ func (l *Link) accept(listener net.Listener) {
 }
 
 func (l *Link) receive(conn net.Conn) error {
-	reader := bufio.NewReader(conn)
+	reader := bufio.NewReaderSize(conn, recordSize)
 	_ = conn.SetDeadline(time.Now().Add(dialTime))
 	greeting, err := readFrame[hello](reader)
 	if err != nil {
@@ -221,11 +225,15 @@ func (o *outbox) add(message peer.Message) bool {
 	return true
 }
 
-func (o *outbox) take() ([]byte, int) {
+// take may use the memory of spare for what is added next.
+func (o *outbox) take(spare []byte) ([]byte, int) {
+	if cap(spare) > maxSpare {
+		spare = nil
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	frames, count := o.frames, o.count
-	o.frames, o.count = nil, 0
+	o.frames, o.count = spare[:0], 0
 	return frames, count
 }
 
@@ -247,7 +255,7 @@ func (o *outbox) run(ctx context.Context) {
 			err = o.send(ctx, conn)
 			failing, gap = time.Now(), true
 		} else if time.Since(failing) > stuckTime { // What has waited this long is out of date.
-			_, count := o.take()
+			_, count := o.take(nil)
 			dropped.Add(float64(count))
 			gap = gap || count > 0
 		}
@@ -297,16 +305,21 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 	untilPing := func() time.Duration { return clock.UntilBeat(peer.PingEvery(int(o.link.servers.Load()))) }
 	pings := time.NewTimer(untilPing())
 	defer pings.Stop()
-	for ctx.Err() == nil {
-		frames, count := o.take()
-		if count == 0 {
-			select {
-			case <-o.wake:
-			case <-ctx.Done():
-			case <-pings.C:
-				pings.Reset(untilPing())
-				frames = appendFrame(nil, peer.Message{})
-			}
+	var (
+		pace   priority.Pace
+		frames []byte
+		count  int
+	)
+	for {
+		select {
+		case <-o.wake:
+			pace.Wait()
+			frames, count = o.take(frames)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-pings.C:
+			pings.Reset(untilPing())
+			frames, count = appendFrame(frames[:0], peer.Message{}), 0
 		}
 		switch {
 		case len(frames) == 0:
@@ -319,7 +332,6 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 			}
 		}
 	}
-	return context.Cause(ctx)
 }
 
 func appendFrame(frames []byte, value any) []byte {

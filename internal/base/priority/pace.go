@@ -1,0 +1,40 @@
+package priority
+
+import (
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/base/clock"
+)
+
+// Waking a thread and writing to a socket cost the same for one message as for twenty. journal/pacing.md has the gain.
+const (
+	paceEvery = 2 * time.Millisecond
+	paceBurst = 50
+)
+
+var rushUntil atomic.Pointer[time.Time]
+
+// Pace lets a busy goroutine's work gather into batches: it takes one each paceEvery, beyond a burst. A quiet one never waits.
+// The zero value is ready, and is for one goroutine.
+type Pace struct{ spentUntil time.Time }
+
+// Wait is called before each batch is taken. All of a process's waits end on the same beats, and so share a wake-up.
+func (p *Pace) Wait() {
+	now := time.Now()
+	if earliest := now.Add(-paceBurst * paceEvery); p.spentUntil.Before(earliest) {
+		p.spentUntil = earliest
+	}
+	if p.spentUntil = p.spentUntil.Add(paceEvery); !p.spentUntil.After(now) {
+		return
+	}
+	var wait time.Duration
+	if rush := rushUntil.Load(); rush == nil || now.After(*rush) {
+		wait = clock.UntilBeat(paceEvery)
+	}
+	p.spentUntil = now.Add(wait)
+	time.Sleep(wait)
+}
+
+// Rush lifts every Pace in the process for a time.
+func Rush(d time.Duration) { rushUntil.Store(new(time.Now().Add(d))) }

@@ -335,8 +335,10 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 }
 
 func appendFrame(frames []byte, value any) []byte {
-	body := codec.Encode(value)
-	return append(binary.BigEndian.AppendUint32(frames, uint32(len(body))), body...)
+	start := len(frames)
+	frames = codec.Append(binary.BigEndian.AppendUint32(frames, 0), value)
+	binary.BigEndian.PutUint32(frames[start:], uint32(len(frames)-start-4))
+	return frames
 }
 
 func readFrame[T any](reader io.Reader) (value T, err error) {

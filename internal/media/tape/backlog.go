@@ -36,6 +36,17 @@ func (b *backlog) add(p packet.RTP, codec media.Codec, zero time.Time) bool {
 	return true
 }
 
+// backdate moves the arrivals in a burst back to when its packets must have been sent at the latest, given those that follow.
+func (b backlog) backdate() {
+	for i := len(b) - 2; i >= 0; i-- {
+		if p, next := &b[i], b[i+1]; next.continues(*p) {
+			if ahead := next.aheadOf(*p); ahead > 0 && ahead <= int64(maxOpus)*int64(int16(next.sequence-p.sequence)) {
+				p.arrival = min(p.arrival, next.arrival-ahead)
+			}
+		}
+	}
+}
+
 // zeroOf returns an instant on the monotonic clock.
 func zeroOf(from media.Instant) time.Time {
 	now := time.Now()

@@ -150,10 +150,13 @@ type channel struct {
 
 // wind puts the packets on the reel, and widens a span to what the channel then has.
 func (c *channel) wind(now int64, whole span) span {
+	c.packets.backdate()
 	for _, p := range c.packets {
 		unbroken := p.ssrc == c.newest.ssrc && p.sequence == c.newest.sequence+1
 		placed := span{p.arrival, p.arrival}
 		if p.codec != media.NoCodec {
+			// A stream that is far behind its timestamps was not silent. As it catches up, it has no room for all its speech.
+			unbroken = unbroken && (!p.continues(c.last) || c.lastAt+p.aheadOf(c.last) >= p.arrival-slip)
 			c.add(p)
 			placed = span{c.lastAt, c.end()}
 		}

@@ -61,22 +61,28 @@ func converse(t *testing.T, caller func(frame int, from *sender, said func(packe
 
 func TestAConversationTellsSilenceFromLoss(t *testing.T) {
 	var late []packet.RTP
+	// burst holds packets back, and then sends so many at a time.
+	burst := func(held, atOnce int) func(int, *sender, func(packet.RTP)) {
+		return func(frame int, from *sender, said func(packet.RTP)) {
+			if late = append(late, from.next(frame, 0, frameSize)); len(late) == held || frame == 149 {
+				for range min(atOnce, len(late)) {
+					said(late[0])
+					late = late[1:]
+				}
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		meanwhile func(frame int, from *sender, said func(packet.RTP)) // From 1 s to 3 s.
 		gaps      string
 		frames    int
 	}{
-		"lost packets":       {func(frame int, from *sender, _ func(packet.RTP)) { from.next(frame, 0, frameSize) }, "[{1000 2000 lost caller}]", 150},
-		"suppressed silence": {func(int, *sender, func(packet.RTP)) {}, "[]", 150},
-		"a key":              {func(frame int, from *sender, said func(packet.RTP)) { said(from.next(frame, 101, 4)) }, "[]", 150},
-		"another codec":      {func(frame int, from *sender, said func(packet.RTP)) { said(from.next(frame, 9, frameSize)) }, "[{1000 2000 lost caller}]", 150},
-		"bursts": {func(frame int, from *sender, said func(packet.RTP)) {
-			if late = append(late, from.next(frame, 0, frameSize)); len(late) == 25 {
-				for ; len(late) > 0; late = late[1:] {
-					said(late[0])
-				}
-			}
-		}, "[]", 250},
+		"lost packets":           {func(frame int, from *sender, _ func(packet.RTP)) { from.next(frame, 0, frameSize) }, "[{1000 2000 lost caller}]", 150},
+		"suppressed silence":     {func(int, *sender, func(packet.RTP)) {}, "[]", 150},
+		"a key":                  {func(frame int, from *sender, said func(packet.RTP)) { said(from.next(frame, 101, 4)) }, "[]", 150},
+		"another codec":          {func(frame int, from *sender, said func(packet.RTP)) { said(from.next(frame, 9, frameSize)) }, "[{1000 2000 lost caller}]", 150},
+		"bursts":                 {burst(25, 25), "[]", 250},
+		"a burst of two seconds": {burst(100, 100), "[]", 250},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			made, audio := converse(t, func(frame int, from *sender, said func(packet.RTP)) {
@@ -100,6 +106,21 @@ func TestAConversationTellsSilenceFromLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSpeechThatComesTooLateForItsPlaceLeavesAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var late []packet.RTP
+		made, audio := converse(t, func(frame int, from *sender, said func(packet.RTP)) {
+			late = append(late, from.next(frame, media.TypePCMU, frameSize))
+			for ; len(late) > 0 && (frame < 25 || frame >= 200 || len(late) > 100); late = late[1:] {
+				said(late[0])
+			}
+		})
+		if lacks := int64(5000 - bytes.Count(audio, []byte{0x20})/8); made.Shown().LostMS < lacks {
+			t.Errorf("it lacks %d ms, and lists %v", lacks, made.Shown().Gaps)
+		}
+	})
 }
 
 type discard struct{ media.Files }

@@ -33,6 +33,19 @@ type heard struct {
 	payload         []byte
 }
 
+func (p heard) continues(earlier heard) bool {
+	return p.codec == earlier.codec && p.ssrc == earlier.ssrc
+}
+
+// aheadOf returns the samples between two packets of one stream.
+func (p heard) aheadOf(earlier heard) int64 {
+	ahead := int64(int32(p.timestamp - earlier.timestamp))
+	if p.codec == media.Opus {
+		ahead /= opusRatio
+	}
+	return ahead
+}
+
 // reel puts an end's packets on a recording's time line. Arrival places the first of a stream and timestamps the rest,
 // so that jitter, loss and suppressed silence shift nothing.
 type reel struct {
@@ -50,18 +63,15 @@ type reel struct {
 func (r *reel) end() int64 { return r.from + int64(len(r.audio)) }
 
 func (r *reel) add(p heard) {
-	follows := p.codec == r.last.codec && p.ssrc == r.last.ssrc
+	follows := p.continues(r.last)
 	if follows && p.sequence == r.last.sequence && p.timestamp == r.last.timestamp {
 		return
 	}
-	audio, ahead := r.decode(p), int64(int32(p.timestamp-r.last.timestamp))
+	audio := r.decode(p)
 	if len(audio) == 0 {
 		return
 	}
-	if p.codec == media.Opus {
-		ahead /= opusRatio
-	}
-	at, began := r.lastAt+ahead, p.arrival-int64(len(audio))
+	at, began := r.lastAt+p.aheadOf(r.last), p.arrival-int64(len(audio))
 	if !follows || at > began+slip || at < began-slip {
 		at = max(began, min(r.end(), began+slip))
 	}

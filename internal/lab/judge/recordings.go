@@ -171,7 +171,9 @@ func (c recordedCall) judgeSpeaker(r *Recording, e *end, runs []trace.Run) {
 		}
 	}
 	if !c.rearranged && e.Audio.Accepted > 0 { // It spoke from the file's start to its end.
-		runs = slices.Concat([]trace.Run{{To: r.at(0)}}, runs, []trace.Run{{From: min(r.at(r.LengthMS), c.Ended), First: uint32(e.Audio.Sent) + 1}})
+		start, end := r.at(0), min(r.at(r.LengthMS), c.Ended)
+		before, after := uint32(max(0, start.Sub(e.Answered))/undisturbed), uint64(max(0, e.Ended.Sub(end))/undisturbed)
+		runs = slices.Concat([]trace.Run{{To: start, Last: before}}, runs, []trace.Run{{From: end, First: uint32(e.Audio.Sent-min(after, e.Audio.Sent)) + 1}})
 	}
 	for i := 1; i < len(runs); i++ {
 		c.lacks(r, e, period{runs[i-1].To, runs[i].From}, int(runs[i].First)-int(runs[i-1].Last)-1)

@@ -108,3 +108,27 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 		}
 	}
 }
+
+func TestAQueuesSettingRecordsItsCallIntoARoom(t *testing.T) {
+	if !isolated(t, "baresip", "linphonec") {
+		return
+	}
+	s := newSite(t, config.ModeARP)
+	ann, agent, cy := s.newPhone(baresip, setup{}), s.newPhone(linphone, setup{server: 1}), s.newPhone(baresip, setup{server: 2})
+	queue := directory.Queue{Extension: "600", Agents: []directory.Destination{directory.Destination(agent.Extension)}, Record: directory.RecordAlways}
+	s.apply(directory.File{Tenants: []directory.Tenant{{Name: "acme", Queues: []directory.Queue{queue}, Rooms: []directory.Room{{Extension: "800"}}}}})
+	cy.say(cy.dial, cy.uri("800"))
+	cy.expect(cy.connected)
+	ann.say(ann.dial, ann.uri("600"))
+	answer := agent.rings()
+	ann.hearsMusic()
+	answer()
+	ann.talksWith(agent)
+	agent.say(agent.transfer, agent.uri("800"))
+	ann.talksWith(cy)
+	ann.hangsUp()
+	_, frames := s.onlyRecording()
+	if !slices.ContainsFunc(frames[0], ann.tone) || !slices.ContainsFunc(frames[1], agent.tone) || !slices.ContainsFunc(frames[1], cy.tone) {
+		t.Error("it lacks the caller, the agent or the room")
+	}
+}

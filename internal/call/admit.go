@@ -56,10 +56,27 @@ func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (rou
 		party.Number = plainText(from)
 		return party, routing.Meaning{Target: routing.Dial(dir, tenant, dialled)}
 	}
-	// A carrier with which we register may address our Contact, and give the number only in To.
-	tenant, target := routing.Inbound(dir, trunk, dialled, sip.User(req.To().Address))
+	tenant, target := inbound(dir, trunk, req, dialled)
 	party.Tenant, party.Number, party.Name = tenant, plainText(routing.FromTrunk(trunk, from)), callerName(req, trunk)
 	return party, routing.Meaning{Target: target}
+}
+
+// inbound routes a carrier's call by the header that its trunk names, if that has one of our numbers.
+func inbound(dir directory.Directory, trunk directory.Trunk, req *sipgo.Request, addressed string) (tenant string, target routing.Target) {
+	to := sip.User(req.To().Address)
+	switch trunk.CalledNumber {
+	case directory.CalledInTo:
+		tenant, target = routing.Inbound(dir, trunk, to, "")
+	case directory.CalledInHeader:
+		if called, given := sip.Address(req, "P-Called-Party-ID"); given {
+			tenant, target = routing.Inbound(dir, trunk, sip.User(called), "")
+		}
+	}
+	if tenant != "" {
+		return tenant, target
+	}
+	// A carrier with which we register may address our Contact, and give the number only in To.
+	return routing.Inbound(dir, trunk, addressed, to)
 }
 
 func (s *step) invited(e Invited) {
@@ -117,6 +134,9 @@ func (s *step) invited(e Invited) {
 			return
 		}
 		s.startHunt(l, target, hops-1, diversionsOf(req, e.Caller))
-		s.Hunt.Signed, s.Hunt.Location = signatureIn(req, s.TrunkOf(l)), locationIn(req)
+		trunk := s.TrunkOf(l)
+		if s.Hunt.Signed, s.Hunt.Location = signatureIn(req, trunk), locationIn(req); trunk.Verify {
+			s.startVerifying(req, l, target.Number)
+		}
 	}
 }

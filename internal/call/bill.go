@@ -140,7 +140,7 @@ func lineOf(l *leg.Leg, bill liveness.Bill) records.Leg {
 	quality := l.Audio.Quality
 	r := records.Leg{
 		Trunk: l.Trunk, SIPCallID: cmp.Or(l.Replacement.FirstCallID, l.CallID), Party: l.Party.String(), Tenant: l.Party.Tenant,
-		Packets: quality.Packets, LostPackets: quality.Lost, JitterMS: quality.JitterMS(), Status: l.Place.Refusal,
+		Packets: quality.Packets, LostPackets: quality.Lost, JitterMS: quality.JitterMS(), Status: l.Place.Refusal, Attestation: l.Place.Attestation,
 	}
 	if reported := &quality.Reported; reported.Blocks > 0 {
 		r.Reported = records.Reported{Reports: reported.Blocks, LostPackets: reported.Lost, RoundTripMS: reported.RoundTripMS()}

@@ -70,6 +70,8 @@ type call struct {
 	// Watch is set while the call is supervised.
 	Watch *supervisor.Watch `cbor:"150,keyasint,omitempty" level:"2"`
 
+	Verifying *verification `cbor:"160,keyasint,omitempty" level:"2"`
+
 	// Offered says that its owner has given it up, so that the next epoch is no takeover.
 	Offered bool `cbor:"70,keyasint,omitempty"`
 
@@ -105,14 +107,14 @@ func (c *call) Offer() { c.Offered = true }
 func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {
-	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline())
+	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline(), c.Verifying.deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)
 		}
 	}
 	if c.Hunt != nil {
-		next = txn.Earliest(next, c.Hunt.Deadline())
+		next = txn.Earliest(next, c.Hunt.Deadline(), c.Hunt.Sleepers.deadline())
 	}
 	if c.Transfer != nil {
 		next = txn.Earliest(next, c.Transfer.Until)

@@ -22,40 +22,8 @@ import (
 
 const (
 	maxDiversions = 8
-	maxSignatures = 4 << 10 // Bytes of headers.
 	anonymousURI  = "sip:anonymous@anonymous.invalid"
 )
-
-// signed is a carrier's signature (RFC 8224) with the numbers that it covers. A forward must keep those as they were.
-type signed struct {
-	Fields txn.Fields `cbor:"1,keyasint"`
-	From   string     `cbor:"2,keyasint"`
-	To     string     `cbor:"3,keyasint"`
-}
-
-// signatureIn returns nil unless the INVITE has one.
-func signatureIn(req *sipgo.Request, trunk directory.Trunk) *signed {
-	identities := append(sip.Values(req, "Identity"), sip.Values(req, "y")...)
-	if trunk.Name == "" || len(identities) == 0 {
-		return nil
-	}
-	from, asserted := sip.Address(req, "P-Asserted-Identity")
-	if !asserted {
-		from = req.From().Address
-	}
-	number := func(uri sipgo.Uri) string { return plainText(routing.FromTrunk(trunk, sip.User(uri))) }
-	s := &signed{From: number(from), To: number(req.To().Address)}
-	for _, name := range []string{"Date", "Attestation-Info", "Origination-Id"} {
-		s.Fields = s.Fields.With(name, sip.Value(req, name))
-	}
-	for _, identity := range identities {
-		s.Fields = s.Fields.With("Identity", identity)
-	}
-	if len(s.Fields) > maxSignatures {
-		return nil
-	}
-	return s
-}
 
 // presentation says what one callee is told of a call.
 type presentation struct {
@@ -73,6 +41,11 @@ type presentation struct {
 
 // present sets the From and To of a leg that we call, and returns the headers that say more about the call.
 func (d *dialler) present(t *leg.Turn, l *leg.Leg, caller routing.Party) txn.Fields {
+	p := d.presentation(t, l, caller)
+	return p.identity(l) + p.purpose(l) + p.diversions()
+}
+
+func (d *dialler) presentation(t *leg.Turn, l *leg.Leg, caller routing.Party) presentation {
 	p := presentation{dir: t.Directory, hunt: d, path: d.Path(l.Place.Branch), caller: caller, trunk: t.TrunkOf(l)}
 	p.target, p.carrier = p.path[0].Target, l.Trunk != "" && !p.trunk.IsFeatureServer()
 	for _, b := range p.path {
@@ -84,7 +57,7 @@ func (d *dialler) present(t *leg.Turn, l *leg.Leg, caller routing.Party) txn.Fie
 	if p.domain = cmp.Or(p.trunk.Domain, sip.WithoutPort(p.trunk.Host), tenant.Domain); p.target.Feature {
 		p.domain = tenant.Domain
 	}
-	return p.identity(l) + p.purpose(l) + p.diversions()
+	return p
 }
 
 func (p *presentation) uri(number string) string {
@@ -101,9 +74,12 @@ func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 	if p.target.Label != "" && l.IsPhone() { // Every phone shows this name, and few show anything else.
 		id.Name = p.target.Label + ": " + cmp.Or(id.Name, id.Number)
 	}
-	l.Local = nameAddress(id.Name, uri)
+	verstat, attested := p.verdict(l, id)
+	l.Local, fields = nameAddress(id.Name, uri+verstat), fields+attested
 	if signature := p.hunt.Signed; signature != nil && p.carrier && !p.target.Emergency {
 		id.Asserted, l.Remote, fields = signature.From, "<"+p.uri(signature.To)+">", fields+signature.Fields
+	} else if p.carrier {
+		fields += p.path[0].Signature + p.hunt.signatures[l.ID].putOn(l)
 	}
 	if p.carrier && id.Asserted != "" {
 		fields = fields.With("P-Asserted-Identity", "<"+p.uri(id.Asserted)+">")

@@ -41,8 +41,10 @@ type dialler struct {
 	Since time.Time `cbor:"8,keyasint,omitzero"`
 
 	// WithOpus says that a phone has refused the caller's codecs.
-	WithOpus bool `cbor:"150,keyasint,omitempty" level:"2"`
+	WithOpus bool     `cbor:"150,keyasint,omitempty" level:"2"`
+	Sleepers sleepers `cbor:"160,keyasint,omitempty" level:"2"`
 
+	signatures map[LegID]*signature
 	// rang says that a callee has sent 180, which a later 183 does not take back (RFC 3960 §3.2).
 	rang bool
 	// hasRefusal says that a callee has refused, which the caller is to learn if nobody else answers.
@@ -61,6 +63,7 @@ func (d *dialler) settle(s *step) {
 		s.Note(leg.Admission)
 	}
 	d.keepVigil(s)
+	d.wake(s)
 	for s.Hunt != nil { // A transfer that fails, or a script, may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
 		if !over {
@@ -146,6 +149,7 @@ func (d *dialler) located(s *step, e Located) {
 	if d == nil {
 		return
 	}
+	d.ringWoken(s, e)
 	for i, b := range d.Branches {
 		if !b.Looking || b.Target.Kind != routing.Phone || e.Phone != (Phone{Tenant: b.Target.Tenant, Extension: b.Target.Name}) {
 			continue
@@ -166,7 +170,7 @@ func (d *dialler) dialPhone(s *step, branch int, phone Phone, contact registrar.
 	// A device rings once however many groups lead to it, and a group does not ring the caller's own phone.
 	if s.findLeg(func(l *leg.Leg) bool {
 		return l.Phone() == phone && (l.Calling() && l.Path.Device == contact.Device || d.Branches[branch].Grouped && l.ID == d.For)
-	}) != nil {
+	}) != nil || d.mustWake(s, branch, phone, contact) {
 		return
 	}
 	way, found := path.ToPhone(s.View, s.Home, contact)
@@ -185,13 +189,14 @@ func (d *dialler) prepareInvites(s *step) {
 	if d == nil || (transfers{s}).inDoubt(s.Now) {
 		return
 	}
+	d.askSignatures(s)
 	waiting := s.leg(d.For)
 	unready := func(l *leg.Leg) bool { return l.State == leg.Preparing && !l.Audio.Anchor.IsValid() }
 	if !waiting.Audio.Anchor.IsValid() || waiting.Life.Missing() || d.Gathering() && (d.Looking() || s.findLeg(unready) != nil) {
 		return
 	}
 	for _, l := range s.Legs {
-		if l.State != leg.Preparing || unready(l) {
+		if l.State != leg.Preparing || unready(l) || d.signatures[l.ID].awaited() || s.Verifying.holdsUp(s, l) {
 			continue
 		}
 		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops, WithOpus: d.WithOpus && l.IsPhone()}
@@ -297,7 +302,10 @@ func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 
 func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	b := d.branchOf(l)
-	l.Place.Refusal, d.hasRefusal = res.StatusCode, true
+	if l.Place.Refusal = res.StatusCode; d.takeSignature(s, l, res) {
+		return
+	}
+	d.hasRefusal = true
 	if routing.FromStatus(res.StatusCode) == routing.Incompatible && d.offerOpus(s, l) {
 		return
 	}
@@ -398,7 +406,8 @@ func (s huntLegs) add(branch int, party routing.Party, way path.Path) *leg.Leg {
 }
 
 func (s huntLegs) Ringing(branch int) bool {
-	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch && !l.Place.Vigil.Overdue }) != nil
+	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch && !l.Place.Vigil.Overdue }) != nil ||
+		slices.ContainsFunc(s.Hunt.Sleepers, awaitedOn(branch))
 }
 
 func (s huntLegs) Overdue(branch int) bool {
@@ -420,6 +429,7 @@ func (s huntLegs) Lingering(branch int) bool {
 }
 
 func (s huntLegs) Cancel(branch int) {
+	s.Hunt.Sleepers = slices.DeleteFunc(s.Hunt.Sleepers, awaitedOn(branch))
 	for _, l := range s.Legs {
 		if l.Calling() && l.Place.Branch == branch {
 			s.leave(l)

@@ -48,6 +48,8 @@ func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
 			}
 		case call.Ask:
 			later(w.answer(r))
+		default:
+			w.serveOutsiders(request, later)
 		}
 	}
 }

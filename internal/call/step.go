@@ -108,6 +108,12 @@ func (c *call) Step(env *Env, event Event) Effects {
 		transfers{s}.joinFailed(e)
 	case FoundRinging:
 		s.Pickup.found(s, e.Call)
+	case Signed:
+		s.Hunt.signed(e)
+	case Verified:
+		s.verified(e.Verdict)
+	case PushFailed:
+		s.Hunt.pushFailed(e)
 	case Alerted:
 		s.Alarm.alerted()
 	}
@@ -157,6 +163,7 @@ func (s *step) settle() Effects {
 	transfers{s}.tick()
 	s.settleScript()
 	s.Pickup.settle(s)
+	s.Verifying.settle(s)
 	s.Hunt.settle(s)
 	s.eachLeg(leg.Side.SettleAnchor)
 	s.Hunt.prepareInvites(s)

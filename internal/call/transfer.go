@@ -308,7 +308,8 @@ func (s transfers) join(o transfers) {
 	case o.Hunt != nil:
 		t.Joined(o.Record.ID, known.To)
 		s.Hunt = o.Hunt
-		s.Hunt.For, s.Hunt.Signed, s.Hunt.Location = t.For, nil, location{}
+		s.Hunt.For, s.Hunt.Location = t.For, location{}
+		s.Hunt.dropSignatures()
 		s.Hunt.LookAgain()
 	case o.Script != nil:
 		target, _ := o.Script.forTransferee()

@@ -77,6 +77,7 @@ type world struct {
 	// others are the uses of each scope by calls elsewhere.
 	others map[call.Scope]int
 
+	outsiders
 	books      books
 	handshakes handshakes
 	// prompts has those that have begun, by the address at which their end takes audio.
@@ -110,6 +111,8 @@ type end struct {
 	largest int
 	// registeredWith ends the Contact of its REGISTER, but not those of its calls.
 	registeredWith string
+	// lastAwake is set for a mobile.
+	lastAwake time.Time
 }
 
 // stallLimit is when the transport gives up a silent connection for a packet that has another way.
@@ -507,7 +510,7 @@ func (w *world) join(h, other *hosted) {
 func (w *world) contacts(phone call.Phone) (contacts []registrar.Contact) {
 	for _, e := range w.ends {
 		if e.caller.Tenant == phone.Tenant && e.caller.Extension == phone.Extension {
-			contacts = append(contacts, registrar.Contact{URI: e.Contact() + e.registeredWith, Device: e.Flow.Remote.Addr().String(), Flows: e.flows})
+			contacts = append(contacts, registrar.Contact{URI: e.Contact() + e.registeredWith, Device: e.Flow.Remote.Addr().String(), Flows: e.flows, LastAwake: e.lastAwake})
 		}
 	}
 	return contacts

@@ -30,6 +30,8 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/records/archive"
 	"stayline/internal/sip/marks"
+	"stayline/internal/sip/push"
+	"stayline/internal/sip/shaken"
 	soundsclient "stayline/internal/sounds/client"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
@@ -56,6 +58,8 @@ type node struct {
 	routers      address.Routers // Nil unless addresses move by BGP.
 	page         *warden.Page    // Nil unless the node is a server.
 	shelf        *marks.Shelf
+	shaken       *shaken.Service // Nil unless the node is a server.
+	pushes       push.Sender
 
 	joined bool // It has had an incarnation.
 
@@ -91,6 +95,9 @@ func runOnce(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *s
 	n.view.Store(&cluster.View{})
 	if cfg.Server {
 		if err := n.checkGate(); err != nil {
+			return err
+		}
+		if n.shaken, err = shaken.Open(cfg.Shaken); err != nil {
 			return err
 		}
 		if n.page, err = warden.NewPage(); err != nil {

@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/trouble"
+	"stayline/internal/base/webhook"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
@@ -12,7 +15,9 @@ import (
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/lamps"
+	"stayline/internal/sip/push"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/shaken"
 )
 
 // lampBacklog bounds what may wait on the lamps' loop when a message for it is dropped. Every sender repeats its own.
@@ -59,5 +64,40 @@ func (o office) Alert(alert call.Alert, done func()) {
 		if alarm.Post(o.ctx, o.log, receiver, alert) {
 			done()
 		}
+	}()
+}
+
+func (o office) Sign(claims shaken.Claims, done func(identity string)) {
+	go func() {
+		identity, err := o.node.shaken.Sign(claims)
+		if err != nil {
+			trouble.Node.Raise("cannot_sign", "calls leave unsigned on a trunk that is to sign them: "+err.Error())
+		}
+		done(identity)
+	}()
+}
+
+func (o office) Verify(invite shaken.Invite, done func(shaken.Verdict)) {
+	go func() {
+		verdict := o.node.shaken.Verify(o.ctx, invite)
+		if verdict.Outcome == shaken.Unchecked {
+			trouble.Node.Raise("cannot_verify", "calls go unchecked on a trunk that is to verify them: this server has no shaken.ca_file")
+		}
+		done(verdict)
+	}()
+}
+
+func (o office) Push(notice push.Notice, done func(error)) {
+	tenant, _ := o.directory().Tenant(notice.Tenant)
+	if tenant.PushWebhook == "" {
+		done(errors.New("the tenant no longer has a push_webhook"))
+		return
+	}
+	go func() {
+		err := o.node.pushes.Send(o.ctx, webhook.Receiver{URL: tenant.PushWebhook, Secret: tenant.PushWebhookSecret}, notice)
+		if err != nil && o.ctx.Err() == nil {
+			trouble.Node.Raise("push_webhook_failing", "the push_webhook of tenant "+notice.Tenant+" fails, so sleeping mobiles do not ring: "+err.Error())
+		}
+		done(err)
 	}()
 }

@@ -50,6 +50,9 @@ type Record struct {
 	Reached []Reached `json:"reached,omitempty" cbor:"24,keyasint,omitempty"`
 	// Queues has each stay in a queue, in order.
 	Queues []Visit `json:"queues,omitempty" cbor:"120,keyasint,omitempty" level:"2"`
+	// Verification is the outcome of checking the caller's signature, on a trunk that does. One that has passed has an Attestation.
+	Verification string `json:"verification,omitempty" cbor:"160,keyasint,omitempty" level:"2"`
+	Attestation  string `json:"attestation,omitempty" cbor:"161,keyasint,omitempty" level:"2"`
 }
 
 // In returns a copy for output, with its times in that zone, and with lists that JSON shows as lists even if they are empty.
@@ -82,6 +85,8 @@ type Leg struct {
 	// Tenant has the phone, or pays for the trunk. If empty, it is the record's.
 	Tenant   string   `json:"tenant,omitempty" cbor:"16,keyasint,omitempty"`
 	Reported Reported `json:"reported,omitzero" cbor:"140,keyasint,omitzero" level:"1"`
+	// Attestation is A, B or C if we signed the call to its carrier.
+	Attestation string `json:"attestation,omitempty" cbor:"160,keyasint,omitempty" level:"2"`
 }
 
 // Reported is what a leg's end said in RTCP of the audio that went to it. The zero Reported is that of an end that said nothing.

@@ -58,6 +58,9 @@ func (r Record) For(tenant string) Record {
 		return view
 	}
 	at := r.Reached[i]
+	if at.From != r.From {
+		view.Verification, view.Attestation = "", ""
+	}
 	view.Tenant, view.Direction, view.From, view.FromName, view.To, view.StartedAt = tenant, cmp.Or(at.Direction, "inbound"), at.From, at.FromName, at.To, at.At
 	if view.StartedAt.After(r.EndedAt) { // It was rung for a transfer that was never made, after the transferor had left.
 		view.StartedAt = r.EndedAt

@@ -11,10 +11,12 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/callstore"
 	"stayline/internal/sip/lamps"
+	"stayline/internal/sip/push"
+	"stayline/internal/sip/shaken"
 	"stayline/internal/sounds"
 )
 
-// Office is what a tenant sees of its calls from outside them. No method blocks, and each calls done from any goroutine.
+// Office is what calls need from outside the cluster, and what a tenant sees of them. No method blocks, and each calls done from any goroutine.
 type Office interface {
 	Show(lamps.Call)
 	FindRinging(wanted lamps.Search, done func(ident.CallID))
@@ -22,6 +24,10 @@ type Office interface {
 	Alert(alert call.Alert, done func())
 	// Set changes the provisioning. Its error is directory.Problems if that does not allow it.
 	Set(setting directory.Setting, done func(error))
+	// Sign gives "" if the server has no key.
+	Sign(claims shaken.Claims, done func(identity string))
+	Verify(invite shaken.Invite, done func(shaken.Verdict))
+	Push(notice push.Notice, done func(error))
 }
 
 // services answers calls' requests. A new kind needs a case here, and nothing of the owner.
@@ -40,6 +46,16 @@ func (s services) serve(request call.Request, answer func(call.Event)) {
 		s.office.FindRinging(r.Wanted, func(id ident.CallID) { answer(call.FoundRinging{Call: id}) })
 	case call.Alert:
 		s.office.Alert(r, func() { answer(call.Alerted{}) })
+	case call.Sign:
+		s.office.Sign(r.Claims, func(identity string) { answer(call.Signed{Leg: r.Leg, Identity: identity}) })
+	case call.Verify:
+		s.office.Verify(r.Invite, func(verdict shaken.Verdict) { answer(call.Verified{Verdict: verdict}) })
+	case call.Push:
+		s.office.Push(r.Notice, func(err error) {
+			if err != nil {
+				answer(call.PushFailed{Device: r.Device})
+			}
+		})
 	case call.Dispatch:
 		s.dispatch(r)
 	case call.Tell:

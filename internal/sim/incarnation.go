@@ -97,7 +97,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	in.ledger = in.ledgerSession()
 	store, book, guard := &session{incarnation: in}, in.ledger, auth.NewGuard(secret, self.Incarnation)
 	in.registrar = registrar.New(registrar.Config{
-		Loop: in.loop, Store: store, Ledger: book, Directory: w.directory, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log,
+		Loop: in.loop, Store: store, Ledger: book, Directory: w.directory, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log, Push: in.Push,
 	})
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: store, Self: self.Incarnation, SIP: config.SIP{Port: sipPort}, Guard: guard, Send: in.send,

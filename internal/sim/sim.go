@@ -52,6 +52,8 @@ type Plan struct {
 	Reticent bool
 	// Office adds feature servers and lamps, for OfficeStories.
 	Office bool
+	// Signed has trunks sign and verify, and mobiles woken. It does not go with Office.
+	Signed bool
 	// Queues gives the tenants queues, for QueueStories.
 	Queues bool
 	// Recorded has every call recorded, and paused for a while. It does not go with Office.

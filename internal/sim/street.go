@@ -15,6 +15,7 @@ import (
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 	"stayline/internal/sip"
+	"stayline/internal/sip/push"
 )
 
 // street is everything outside the cluster: the endpoints, and the network that leads to them.
@@ -27,6 +28,7 @@ type street struct {
 	stages  []*stage
 	stops   []func()
 	alerts  []call.Alert // What the tenants' webhooks got.
+	pushes  []push.Notice
 	// lost has what the network has dropped. It drops nothing twice, so that time limits can be strict.
 	lost      map[string]bool
 	datagrams []*datagram
@@ -100,7 +102,9 @@ func (s *street) open(w *world) {
 		}
 		if t < len(w.plan.Calls) {
 			st.alice, st.bob, st.carol = s.newParty(st, 1, alice), s.newParty(st, 2, bob), s.newParty(st, 3, carol)
-			s.stages = append(s.stages, st)
+			if s.stages = append(s.stages, st); w.plan.Signed {
+				st.carol.registration.Params = ";pn-provider=fcm;pn-prid=" + st.carol.Domain
+			}
 		}
 	}
 	s.play(s.prepare)
@@ -194,7 +198,7 @@ func (s *street) prepare(yield func(struct{}) bool) {
 	w.note("the calls begin")
 	w.faults.begin(w)
 	for i, st := range s.stages {
-		for _, kind := range []map[string]func(*stage){stories, orderedStories, officeStories, silentStories, queueStories, roomStories, answeredStories} {
+		for _, kind := range []map[string]func(*stage){stories, orderedStories, officeStories, silentStories, queueStories, roomStories, mobileStories, answeredStories} {
 			if story := kind[w.plan.Calls[i]]; story != nil {
 				s.play(st.script(story))
 			}

@@ -38,6 +38,9 @@ func (w *world) directory() directory.Directory {
 	if w.plan.Queues {
 		return queuesProvisioned()
 	}
+	if w.plan.Signed {
+		return signedProvisioned()
+	}
 	if w.plan.Office {
 		return officeProvisioned()
 	}

@@ -43,7 +43,7 @@ func (c *client) asCarrier(server network.Host, extension string) carrier {
 
 // sipp plays a carrier that echoes audio. It calls our number at the server, or answers if there is none.
 func (c carrier) sipp(server ...network.Host) {
-	c.render("carrier.xml", "carrier.xml", map[string]any{"Calls": len(server) > 0, "From": theirNumber})
+	c.render("carrier.xml", "carrier.xml", map[string]any{"Calls": len(server) > 0, "From": theirNumber, "Identity": c.identity})
 	args := []string{
 		"-sf", "carrier.xml", "-i", c.IP.String(), "-mi", c.IP.String(), "-p", "5060", "-rtp_echo", "-aa", "-nostdin",
 		"-trace_logs", "-log_file", "/dev/stderr", "-trace_msg", "-message_file", "messages",

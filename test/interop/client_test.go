@@ -21,13 +21,16 @@ import (
 
 // client is a real program on a machine of its own.
 type client struct {
-	site  *site
-	t     *testing.T
-	host  network.Host
-	IP    netip.Addr
-	Dir   string
-	input io.Writer
-	read  int // How much of its log expect has passed.
+	site    *site
+	t       *testing.T
+	host    network.Host
+	IP      netip.Addr
+	Dir     string
+	input   io.Writer
+	process *os.Process
+	// identity is the signature on a carrier's call.
+	identity string
+	read     int // How much of its log expect has passed.
 }
 
 func (s *site) newClient(name string) *client {
@@ -87,6 +90,7 @@ func (c *client) run(program string, args ...string) {
 	c.input, err = cmd.StdinPipe()
 	nettest.Must(c.t, err)
 	c.site.start(c.host, cmd, log.Name())
+	c.process = cmd.Process
 }
 
 func (c *client) say(format string, args ...any) {

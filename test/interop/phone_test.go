@@ -64,6 +64,7 @@ type setup struct {
 	Outbound  bool   // baresip uses RFC 5626.
 	Direct    bool   // baresip has no outbound proxy, so the domain must be its server's address.
 	Info      bool   // linphone sends its keys by INFO.
+	Push      bool   // linphone registers as a mobile.
 	Opus      bool   // baresip has no other codec.
 	Interval  int    // Seconds between registrations: 600.
 	// Provisioned is its password, if its extension exists already. baresip then subscribes to its mailbox.

@@ -63,7 +63,7 @@ func newSiteWithLease(t *testing.T, mode config.AddressMode, lease time.Duration
 	return newSiteOn(t, mode, lease, network.Config{})
 }
 
-func newSiteOn(t *testing.T, mode config.AddressMode, lease time.Duration, layout network.Config) *site {
+func newSiteOn(t *testing.T, mode config.AddressMode, lease time.Duration, layout network.Config, settings ...func(*config.Node)) *site {
 	s := &site{t: t, dir: t.ArtifactDir(), domain: domain, nextHost: servers, repair: func() {}}
 	var err error
 	layout.Sites = make([]int, servers+clients)
@@ -82,6 +82,9 @@ func newSiteOn(t *testing.T, mode config.AddressMode, lease time.Duration, layou
 		names = append(names, host.ServiceAddress(0).String())
 		if twin := network.IPv6(host.ServiceAddress(0)); layout.IPv6 {
 			node.Addresses.Own, names = append(node.Addresses.Own, twin), append(names, twin.String())
+		}
+		for _, set := range settings {
+			set(node)
 		}
 		if mode == config.ModeARP {
 			node.Addresses.Interface = network.Interface

@@ -50,6 +50,7 @@ func (n Node) mistakes() []mistake {
 	if n.Server {
 		c.addresses(n)
 		c.ports(n)
+		c.shaken(n.Shaken)
 	}
 	return c.mistakes
 }

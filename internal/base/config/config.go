@@ -32,6 +32,7 @@ type Node struct {
 	Records    Records       `yaml:"records,omitempty"`
 	Sounds     Sounds        `yaml:"sounds,omitempty"`
 	Mail       Mail          `yaml:"mail,omitempty"`
+	Shaken     Shaken        `yaml:"shaken,omitempty"`
 	// MaxCalls is where new calls are refused: 4000. Calls that are taken over never are.
 	MaxCalls int `yaml:"max_calls,omitempty"`
 	// HEP is the UDP address of a collector that gets a copy of every call's SIP messages.

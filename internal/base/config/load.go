@@ -40,7 +40,7 @@ func Load(path string) (Node, error) {
 	for _, file := range []*string{
 		&node.DataDir, &node.SecretFile, &node.SIP.TLSCert, &node.SIP.TLSKey, &node.SIP.TLSCA,
 		&node.Records.PostgresURLFile, &node.Records.WebhookSecretFile, &node.Addresses.BGP.PasswordFile,
-		&node.Sounds.Dir, &node.Sounds.S3.SecretKeyFile, &node.Mail.CAFile, &node.Mail.PasswordFile,
+		&node.Sounds.Dir, &node.Sounds.S3.SecretKeyFile, &node.Mail.CAFile, &node.Mail.PasswordFile, &node.Shaken.KeyFile, &node.Shaken.CAFile,
 	} {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)

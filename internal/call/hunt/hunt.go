@@ -100,6 +100,8 @@ type Branch struct {
 	LastResort bool `cbor:"14,keyasint,omitempty"`
 	// Overtime says that it would have been closed, but for an emergency service that is being tried here or below.
 	Overtime bool `cbor:"15,keyasint,omitempty"`
+	// Signature has the headers that an outside signer gave for the attempts that follow.
+	Signature txn.Fields `cbor:"160,keyasint,omitempty" level:"2"`
 
 	askAt       time.Time
 	lookedTwice bool

@@ -115,6 +115,8 @@ type Place struct {
 	// Occupies names the agents that it keeps busy. Wrap is set once it has taken a queue's caller.
 	Occupies []string `cbor:"120,keyasint,omitempty" level:"2"`
 	Wrap     *Wrap    `cbor:"121,keyasint,omitempty" level:"2"`
+	// Attestation is that with which we signed its INVITE.
+	Attestation string `cbor:"160,keyasint,omitempty" level:"2"`
 }
 
 // Wrap is the time that an agent gets after a call.

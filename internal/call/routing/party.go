@@ -6,6 +6,7 @@ import (
 	"unicode"
 
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/shaken"
 )
 
 // Party is the person at one end: an extension of Tenant, or an outside number that talks to Tenant.
@@ -22,6 +23,8 @@ type Party struct {
 	Feature bool `cbor:"8,keyasint,omitempty"`
 	// Knows is the number that its tenant has dialled or been shown for the far end, if that is another tenant's. It may be Anonymous.
 	Knows string `cbor:"121,keyasint,omitempty" level:"1"`
+	// Verdict is set if its trunk verifies signatures.
+	Verdict *shaken.Verdict `cbor:"160,keyasint,omitempty" level:"2"`
 	// Alias is shown in place of its own number while another tenant transfers it. It may be Anonymous.
 	Alias string `cbor:"-"`
 	// Transferor is the extension that is transferring it, if any is.

@@ -19,6 +19,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/operation/setup"
 	"stayline/internal/records/sink"
+	"stayline/internal/sip/shaken"
 	"stayline/internal/sip/transport"
 	"stayline/internal/sounds/bucket"
 	"stayline/internal/store/memory"
@@ -32,7 +33,7 @@ func (e *exam) files(configFile string) {
 	paths := []string{
 		configFile, node.SecretFile, node.SIP.TLSCert, node.SIP.TLSKey, node.SIP.TLSCA,
 		node.Records.PostgresURLFile, node.Records.WebhookSecretFile, node.Addresses.BGP.PasswordFile,
-		node.Sounds.S3.SecretKeyFile, node.Mail.CAFile, node.Mail.PasswordFile,
+		node.Sounds.S3.SecretKeyFile, node.Mail.CAFile, node.Mail.PasswordFile, node.Shaken.KeyFile, node.Shaken.CAFile,
 	}
 	reader, err := e.serviceUser(configFile)
 	if err == nil {
@@ -50,7 +51,8 @@ func (e *exam) files(configFile string) {
 // CheckContents reads the files that a node's settings name as the node would, and sends nothing.
 func CheckContents(node config.Node) (err error) {
 	if node.Server {
-		err = transport.CheckRoots(node.SIP.TLSCA)
+		_, shakenErr := shaken.Open(node.Shaken)
+		err = errors.Join(transport.CheckRoots(node.SIP.TLSCA), shakenErr)
 	}
 	if err == nil && node.Member {
 		ctx, cancel := context.WithCancel(context.Background())

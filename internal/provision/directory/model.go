@@ -69,6 +69,9 @@ type Tenant struct {
 	// RecordingWebhook is told of each finished recording. Its secret is as the emergency webhook's.
 	RecordingWebhook       string `yaml:"recording_webhook,omitempty" json:"recording_webhook,omitempty" level:"2"`
 	RecordingWebhookSecret string `yaml:"recording_webhook_secret,omitempty" json:"recording_webhook_secret,omitempty" level:"2"`
+	// PushWebhook wakes the tenant's sleeping mobiles (RFC 8599). Its secret is as the emergency webhook's.
+	PushWebhook       string `yaml:"push_webhook,omitempty" json:"push_webhook,omitempty" level:"2"`
+	PushWebhookSecret string `yaml:"push_webhook_secret,omitempty" json:"push_webhook_secret,omitempty" level:"2"`
 
 	Phones  []Phone  `yaml:"phones,omitempty" json:"phones,omitempty"`
 	Groups  []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`
@@ -164,7 +167,20 @@ type Trunk struct {
 	RequireEncryption bool `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
 	// Serves makes it a feature server, which may call as any of these tenants.
 	Serves []string `yaml:"serves,omitempty" json:"serves,omitempty"`
+	// Sign and Verify turn STIR/SHAKEN on for the calls to and from it.
+	Sign         bool         `yaml:"sign,omitempty" json:"sign,omitempty" level:"2"`
+	Verify       bool         `yaml:"verify,omitempty" json:"verify,omitempty" level:"2"`
+	CalledNumber CalledNumber `yaml:"called_number,omitempty" json:"called_number,omitempty" level:"2" doc:"request-uri, to or p-called-party-id."`
 }
+
+// CalledNumber says where a carrier's INVITE is read first for the number that was called. That is its Request-URI otherwise.
+type CalledNumber string
+
+// The other places.
+const (
+	CalledInTo     CalledNumber = "to"
+	CalledInHeader CalledNumber = "p-called-party-id"
+)
 
 // Route sends the E.164 numbers that start with Prefix to the first of Trunks that takes the call.
 // A Prefix without a plus is for short numbers, as they are dialled. The longest prefix wins, and a tenant's own route wins over a general one.

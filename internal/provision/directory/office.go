@@ -98,9 +98,15 @@ func (e *edit) checkEmergencySettings(at place, t Tenant) {
 	}
 }
 
+var calledNumberForm = newForm(`request-uri|to|p-called-party-id`, "request-uri, to or p-called-party-id")
+
 func (e *edit) checkTrunkRole(at place, t Trunk) {
 	if t.RequireEncryption && t.Transport != "tls" {
 		e.fail(at, "require_encryption", "a trunk that requires encryption needs transport: tls")
+	}
+	e.optional(at, "called_number", string(t.CalledNumber), calledNumberForm)
+	if t.IsFeatureServer() && (t.Sign || t.Verify || t.CalledNumber != "") {
+		e.fail(at, "serves", "sign, verify and called_number are for carriers; remove them from this feature server")
 	}
 	e.listed(at, "serves", len(t.Serves), 0, maxServed)
 	for i, tenant := range t.Serves {

@@ -19,6 +19,7 @@ func (t *Tenant) Webhooks() []Webhook {
 	return []Webhook{
 		{"emergency_webhook", &t.EmergencyWebhook, &t.EmergencyWebhookSecret},
 		{"recording_webhook", &t.RecordingWebhook, &t.RecordingWebhookSecret},
+		{"push_webhook", &t.PushWebhook, &t.PushWebhookSecret},
 	}
 }
 

@@ -21,6 +21,8 @@ type Contact struct {
 	Device string `cbor:"2,keyasint"`
 	// Flows lead to the device, best first. There are several under RFC 5626.
 	Flows []sip.Flow `cbor:"3,keyasint"`
+	// LastAwake is set for a mobile that must be woken. It changes with each REGISTER.
+	LastAwake time.Time `cbor:"160,keyasint,omitzero" level:"2"`
 }
 
 // Binding is one flow of one device.
@@ -47,6 +49,8 @@ type Binding struct {
 	// SentBy and Both are its Sign's.
 	SentBy string `cbor:"16,keyasint,omitempty"`
 	Both   bool   `cbor:"17,keyasint,omitempty"`
+	// Sleeps says that its device was promised a push before each call (RFC 8599).
+	Sleeps bool `cbor:"160,keyasint,omitempty" level:"2"`
 }
 
 // Stored returns the bindings of one extension, newest first, as the ledger keeps them.
@@ -100,7 +104,7 @@ func (b *Binding) provisioned(dir directory.Directory) bool {
 // covers reports whether the stored binding already says all that a REGISTER asks for.
 func (b *Binding) covers(asked *Binding) bool {
 	return b.ID == asked.ID && b.URI == asked.URI && b.Flow == asked.Flow && b.Interval == asked.Interval &&
-		b.Credential == asked.Credential && b.SentBy == asked.SentBy && b.Both == asked.Both && !drifted(b.Sequence, asked.Sequence)
+		b.Credential == asked.Credential && b.SentBy == asked.SentBy && b.Both == asked.Both && !drifted(b.Sequence, asked.Sequence) && !b.showsWaking(asked)
 }
 
 // drifted reports whether a NAT might no longer pass a segment with the stored numbers. Linux takes a

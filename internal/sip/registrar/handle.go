@@ -40,6 +40,7 @@ func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 		r.refuse(req, fault)
 		return
 	}
+	r.offerPush(req, who.Tenant)
 	if flow.Transport.Reliable() && r.cfg.Flows != nil {
 		for i := range req.contacts {
 			req.contacts[i].Sequence = r.cfg.Flows.Sequence(flow)
@@ -134,7 +135,7 @@ func (p *phone) apply(req *request, stored []Binding) ([]Binding, *refusal) {
 
 // succeeds recognises a phone that has reconnected and put its new port in its Contact.
 func (a *asked) succeeds(old *Binding) bool {
-	return a.Interval > 0 && a.CallID == old.CallID && a.RegID == old.RegID && a.Flow != old.Flow
+	return a.Interval > 0 && a.RegID == old.RegID && (a.CallID == old.CallID && a.Flow != old.Flow || a.sameApp(old))
 }
 
 func (p *phone) outOfOrder(req *request, binding *Binding) bool {
@@ -175,6 +176,9 @@ func (r *Registrar) grant(p *phone, req *request) {
 	}
 	if len(headers) == 1 {
 		headers = append(headers, sipgo.NewHeader("Expires", seconds(granted)))
+	}
+	if req.pushProvider != "" {
+		headers = append(headers, sipgo.NewHeader("Feature-Caps", `*;+sip.pns="`+req.pushProvider+`"`))
 	}
 	if req.outbound {
 		headers = append(headers, sipgo.NewHeader("Require", "outbound"), sipgo.NewHeader("Flow-Timer", flowTimer))

@@ -25,6 +25,9 @@ func Lookup(session *ledger.Session, dir directory.Directory, tenant, extension 
 			i := slices.IndexFunc(contacts, func(c Contact) bool { return c.Device == binding.Device })
 			if i < 0 {
 				i, contacts = len(contacts), append(contacts, Contact{URI: binding.URI, Device: binding.Device})
+				if binding.Sleeps && canPush(dir, tenant) {
+					contacts[i].LastAwake = binding.StoredAt
+				}
 			}
 			contacts[i].Flows = append(contacts[i].Flows, binding.Flow)
 		}

@@ -19,6 +19,7 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/push"
 	"stayline/internal/store"
 )
 
@@ -55,8 +56,10 @@ type Config struct {
 	Flows     Flows // Nil where there are no sockets.
 	// Seated, if set, gets each binding whose device is the last to have had its UDP flow.
 	Seated func(Binding)
-	Rand   *rand.Rand
-	Log    *slog.Logger
+	// Push wakes a mobile, and does not block.
+	Push func(notice push.Notice, done func(error))
+	Rand *rand.Rand
+	Log  *slog.Logger
 }
 
 // Registrar serves REGISTER on the addresses that one incarnation holds. Its methods are called on its loop.
@@ -108,11 +111,12 @@ type phone struct {
 // entry is what the holder knows of a binding beyond what is stored.
 type entry struct {
 	Binding
-	phone   *phone
-	seat    *seat // Nil unless it is on UDP.
-	index   int   // In Registrar.entries.
-	expires time.Time
-	upkeep  time.Time // When its flow next needs attention.
+	reminded time.Time // When its device was last woken to refresh it.
+	phone    *phone
+	seat     *seat // Nil unless it is on UDP.
+	index    int   // In Registrar.entries.
+	expires  time.Time
+	upkeep   time.Time // When its flow next needs attention.
 	// callID and granted are of the last REGISTER that this server granted; seen also counts its challenges.
 	callID        string
 	granted, seen uint32

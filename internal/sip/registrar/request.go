@@ -30,6 +30,8 @@ type request struct {
 	contacts []asked
 	wildcard bool // Remove every binding.
 	outbound bool // The phone supports RFC 5626.
+	// pushProvider is the push service that it names, if the tenant has a webhook.
+	pushProvider string
 }
 
 // transaction is what a request shares with its retransmissions.

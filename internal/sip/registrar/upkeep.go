@@ -83,6 +83,9 @@ func (r *Registrar) sweep() {
 	}
 	for range min(r.stride, r.cursor) {
 		r.cursor--
+		if e := r.entries[r.cursor]; e.Sleeps {
+			r.remind(e, now)
+		}
 		switch e := r.entries[r.cursor]; {
 		case len(e.phone.jobs) > 0:
 			r.hurry(e.phone) // Its REGISTER may have come before its binding was read, or before the call.
@@ -141,7 +144,7 @@ func (r *Registrar) tend(e *entry) time.Duration {
 		return r.cfg.Flows.KeepAlive(e.Flow, e.URI)
 	case !r.cfg.Flows.Connected(e.Flow):
 		// The reset of a connection that closed here may have been lost, as it is while the gate is shut.
-		if r.cfg.Flows.Reset(e.Flow, e.Sequence); e.sure {
+		if r.cfg.Flows.Reset(e.Flow, e.Sequence); e.sure && !e.Sleeps {
 			r.amend(e, withoutLeftover)
 		}
 		return leftoverCheck

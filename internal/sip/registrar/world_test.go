@@ -23,6 +23,7 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/push"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/siptest"
 	"stayline/internal/store"
@@ -53,6 +54,7 @@ type world struct {
 	epoch           ident.Epoch
 	sent            []sip.Packet
 	seated          string // The extension that was last said to have a NAT's port.
+	pushes          []push.Notice
 	reads, writes   int
 	outageEnds      time.Time
 	pauseEnds       time.Time
@@ -95,6 +97,7 @@ func (w *world) takeOver(ip netip.Addr) {
 	address.Rev, w.sessions[ip] = result.Rev, session
 	w.holders[ip] = registrar.New(registrar.Config{
 		Loop: w, Ledger: session, Store: w.store.Session(w.t.Context(), self), Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, self),
+		Push:   func(notice push.Notice, _ func(error)) { w.pushes = append(w.pushes, notice) },
 		Seated: func(b registrar.Binding) { w.seated = b.Extension },
 		Send:   func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	})

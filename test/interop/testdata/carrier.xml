@@ -31,6 +31,9 @@
   <send retrans="500"><![CDATA[
       INVITE sip:[service]@[remote_ip] SIP/2.0{{template "request" .}}
       To: <sip:[service]@[remote_ip]>
+{{- if .Identity}}
+      Identity: {{.Identity}}
+{{- end}}
       CSeq: 1 INVITE{{template "sdp"}}
   ]]></send>
   <recv response="100" optional="true"/>

@@ -14,6 +14,8 @@ const shortestRetry, longestRetry = 30 * time.Second, 60 * time.Second
 
 // Registration keeps one flow of a phone registered, from its boot until it is switched off.
 type Registration struct {
+	// Params follow the URI of its contact.
+	Params   string
 	agent    *Agent
 	flow     Flow
 	index    int
@@ -47,7 +49,7 @@ func (r *Registration) Register(reason trace.Reason) {
 	r.Stop()
 	a, attempt := r.agent, r.attempts
 	event := &trace.Registration{Phone: a.Party.Phone, Second: r.index > 0, Server: r.flow.Server(), Reason: reason, Started: a.World.Now()}
-	contact := "Contact: <" + a.contactURI(r.flow) + ">"
+	contact := "Contact: <" + a.contactURI(r.flow) + r.Params + ">"
 	headers := []string{fmt.Sprintf("Expires: %d", r.interval), allow}
 	if len(a.Flows) > 1 { // RFC 5626 §4.2.1.
 		contact += fmt.Sprintf(`;reg-id=%d;+sip.instance="<urn:uuid:00000000-0000-4000-8000-%012x>"`, r.index+1, a.Party.Phone)

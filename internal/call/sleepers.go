@@ -1,0 +1,130 @@
+package call
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/routing"
+	"stayline/internal/sip/push"
+	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/txn"
+)
+
+// wakeTime is how long a mobile may take to register after its push, and wakePoll how often the call looks.
+const wakeTime, wakePoll = 15 * time.Second, 200 * time.Millisecond
+
+type (
+	// Push asks that a mobile be woken.
+	Push struct{ push.Notice }
+	// PushFailed answers a Push that the webhook did not take.
+	PushFailed struct{ Device push.Device }
+)
+
+func (Push) isRequest()     {}
+func (PushFailed) isEvent() {}
+
+// sleeper is a mobile that is rung once it has registered anew (RFC 8599 §5.6.2).
+type sleeper struct {
+	Branch int         `cbor:"1,keyasint"`
+	Phone  Phone       `cbor:"2,keyasint"`
+	Device push.Device `cbor:"3,keyasint"`
+	// Registered is when it last did so before the call.
+	Registered time.Time `cbor:"4,keyasint"`
+	// Until ends the wait. It is zero once the mobile has been rung.
+	Until time.Time `cbor:"5,keyasint,omitzero"`
+
+	// An heir pushes again, since it cannot know whether the webhook was reached.
+	pushed, pushFailed bool
+	lookAt             time.Time
+}
+
+func (m *sleeper) awaited() bool { return !m.Until.IsZero() }
+
+type sleepers []*sleeper
+
+func (all sleepers) deadline() (next time.Time) {
+	for _, m := range all {
+		if m.awaited() {
+			next = txn.Earliest(next, m.lookAt, m.Until)
+		}
+	}
+	return next
+}
+
+func awaitedOn(branch int) func(*sleeper) bool {
+	return func(m *sleeper) bool { return m.awaited() && m.Branch == branch }
+}
+
+// mustWake reports whether a device cannot be rung yet, and then has the hunt wait for it.
+func (d *dialler) mustWake(s *step, branch int, phone Phone, contact registrar.Contact) bool {
+	if contact.LastAwake.IsZero() {
+		return false
+	}
+	device := push.DeviceIn(contact.URI)
+	if i := slices.IndexFunc(d.Sleepers, func(m *sleeper) bool { return m.Phone == phone && m.Device == device }); i >= 0 {
+		return d.Sleepers[i].awaited()
+	}
+	d.Sleepers = append(d.Sleepers, &sleeper{Branch: branch, Phone: phone, Device: device, Registered: contact.LastAwake, Until: s.Now.Add(wakeTime)})
+	return true
+}
+
+// wake pushes only with the save after the call's first, so that an heir goes on with every call for which a mobile was woken.
+func (d *dialler) wake(s *step) {
+	if d == nil || len(d.Sleepers) == 0 {
+		return
+	}
+	d.Sleepers = slices.DeleteFunc(d.Sleepers, func(m *sleeper) bool { return txn.Due(m.Until, s.Now) })
+	for _, m := range d.Sleepers {
+		switch {
+		case !m.awaited() || m.lookAt.After(s.Now):
+		case !s.Admitted:
+			m.lookAt = s.Now.Add(time.Millisecond)
+			s.Note(leg.Admission)
+		case !m.pushed:
+			m.pushed, m.lookAt = true, s.Now.Add(wakePoll)
+			d.push(s, m)
+		default:
+			m.lookAt = s.Now.Add(wakePoll)
+			s.Locate(m.Phone)
+		}
+	}
+}
+
+func (d *dialler) push(s *step, m *sleeper) {
+	id := routing.Present(s.Directory, d.caller(s), d.Branches[m.Branch].Target)
+	s.out.Requests = append(s.out.Requests, Push{push.Notice{
+		ID: string(s.Record.ID) + "-" + m.Phone.Extension + "-" + m.Device.Mark(m.Until), Reason: push.Call,
+		Tenant: m.Phone.Tenant, Extension: m.Phone.Extension, Device: m.Device,
+		Call: s.Record.ID, From: id.Visible(), FromName: id.Name, ExpiresAt: m.Until.UTC(),
+	}})
+	if s.Note(leg.Requested); s.Transfer == nil {
+		d.Progress = cmp.Or(d.Progress, sipgo.StatusRinging)
+	}
+}
+
+// ringWoken also rings a mobile that could not be pushed, since it may be awake.
+func (d *dialler) ringWoken(s *step, e Located) {
+	for _, m := range d.Sleepers {
+		for _, contact := range e.Contacts {
+			if m.awaited() && m.Phone == e.Phone && push.DeviceIn(contact.URI) == m.Device && (m.pushFailed || !contact.LastAwake.Equal(m.Registered)) {
+				m.Until = time.Time{}
+				d.dialPhone(s, m.Branch, m.Phone, contact)
+			}
+		}
+	}
+}
+
+func (d *dialler) pushFailed(e PushFailed) {
+	if d == nil {
+		return
+	}
+	for _, m := range d.Sleepers {
+		if m.Device == e.Device {
+			m.pushFailed, m.lookAt = true, time.Time{}
+		}
+	}
+}

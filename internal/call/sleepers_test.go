@@ -1,0 +1,71 @@
+package call_test
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/call/calltest"
+)
+
+func (w *world) mobile(extension string) *end {
+	e := w.phone(extension)
+	e.registeredWith, e.lastAwake = ";pn-provider=apns;pn-prid=ab%3Acd", w.now.Add(-time.Minute)
+	return e
+}
+
+func wokenMobile(w *world) {
+	mobile := w.mobile("101")
+	a := w.phone("100").Dial("101")
+	w.wait(2 * time.Second)
+	expect(w, "calls in its sleep", len(mobile.Calls), 0)
+	mobile.lastAwake = w.now
+	b := w.rings(mobile)
+	b.Answer()
+	w.talks(a, b)
+	for _, notice := range w.pushes {
+		expect(w, "a push", notice.PRID+notice.From+notice.FromName+notice.ID, "ab:cd100Reception"+w.pushes[0].ID)
+	}
+}
+
+func TestMobileThatSleepsOnIsUnreachable(t *testing.T) {
+	scripted(t, func(w *world) {
+		mobile, carrier := w.mobile("100"), w.carrier("first")
+		carrier.Headers = "Privacy: id\r\n"
+		a := carrier.Dial(reception)
+		w.wait(14900 * time.Millisecond)
+		expect(w, "the caller", a.State, calltest.Early)
+		w.wait(200 * time.Millisecond)
+		expect(w, "the refusal", a.Status, 480)
+		expect(w, "pushes and calls", [2]int{len(w.pushes), len(mobile.Calls)}, [2]int{1, 0})
+		expect(w, "the caller in the push", w.pushes[0].From, "anonymous")
+	})
+}
+
+func TestDeskPhoneRingsWhileTheMobileWakes(t *testing.T) {
+	scripted(t, func(w *world) {
+		mobile, desk := w.mobile("101"), w.phone("101")
+		w.connect(w.phone("100"), "101", desk)
+		mobile.lastAwake = w.now
+		w.wait(time.Second)
+		expect(w, "pushes and calls", [2]int{len(w.pushes), len(mobile.Calls)}, [2]int{1, 0})
+	})
+}
+
+func TestRingTimeEndsTheWaitForAMobile(t *testing.T) {
+	scripted(t, func(w *world) {
+		mobile, next := w.mobile("101"), w.phone("102")
+		w.phone("100").Dial("201")
+		w.wait(3500 * time.Millisecond)
+		mobile.lastAwake = w.now
+		w.wait(500 * time.Millisecond)
+		expect(w, "their calls", [2]int{len(mobile.Calls), len(next.Calls)}, [2]int{0, 1})
+		w.rings(next)
+	})
+}
+
+func TestMobileThatCannotBePushedIsRungAtOnce(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.pushFails = true
+		w.connect(w.phone("100"), "101", w.mobile("101"))
+	})
+}

@@ -1,0 +1,121 @@
+package shaken
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/google/uuid"
+)
+
+const (
+	extension = "shaken"
+	// freshness is how far a token's time may be from the call's (RFC 8224 §6.2).
+	freshness = time.Minute
+)
+
+// Sign returns the value of an Identity header.
+func (s *Service) Sign(c Claims) (string, error) {
+	token, err := s.token(c)
+	if err != nil {
+		signings.WithLabelValues("failed").Inc()
+		return "", err
+	}
+	signings.WithLabelValues("signed").Inc()
+	return token + ";info=<" + s.url + ">;alg=ES256;ppt=" + extension, nil
+}
+
+// token uses maps, whose keys are written in order, as RFC 8225 §9 asks.
+func (s *Service) token(c Claims) (string, error) {
+	if s.key == nil {
+		return "", errors.New("this server has no shaken.key_file")
+	}
+	secret, err := s.key.Bytes()
+	if err != nil {
+		return "", err
+	}
+	const nameBased = 5
+	token := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{
+		"attest": c.Attestation, "iat": c.At.Unix(),
+		"orig": map[string]string{"tn": canonical(c.From)}, "dest": map[string][]string{"tn": {canonical(c.To)}},
+		"origid": uuid.NewHash(hmac.New(sha256.New, secret), uuid.Nil, []byte(c.Customer), nameBased),
+	})
+	token.Header["typ"], token.Header["ppt"], token.Header["x5u"] = "passport", extension, s.url
+	return token.SignedString(s.key)
+}
+
+// passport is a token's claims.
+type passport struct {
+	jwt.RegisteredClaims
+	Attest Attestation `json:"attest"`
+	Orig   struct {
+		TN string `json:"tn"`
+	} `json:"orig"`
+	Dest struct {
+		TN jwt.ClaimStrings `json:"tn"`
+	} `json:"dest"`
+}
+
+func (p *passport) from(number string) bool { return canonical(p.Orig.TN) == canonical(number) }
+
+func (p *passport) to(number string) bool {
+	return slices.ContainsFunc(p.Dest.TN, func(tn string) bool { return canonical(tn) == canonical(number) })
+}
+
+// fit returns the outcome for the call if the signature is good.
+func (p *passport) fit(call Invite) Outcome {
+	switch {
+	case p.IssuedAt == nil || p.Orig.TN == "" || !slices.Contains([]Attestation{Full, Partial, Gateway}, p.Attest):
+		return Malformed
+	case call.At.Sub(p.IssuedAt.Time).Abs() > freshness:
+		return Stale
+	case p.from(call.From) && p.to(call.Called):
+		return Passed
+	case (p.from(call.From) || p.from(call.Asserted)) && (p.to(call.Called) || p.to(call.To)):
+		return Forwarded // Or somebody who got this token in one call has put it on another.
+	}
+	return WrongNumber
+}
+
+// Verify checks the first of a call's SHAKEN tokens. It may wait for a certificate, for up to fetchTime.
+func (s *Service) Verify(ctx context.Context, call Invite) Verdict {
+	verdict := Verdict{Outcome: Unsigned}
+	for _, identity := range call.Identities {
+		token, _, _ := strings.Cut(identity, ";")
+		if verdict = s.verify(ctx, strings.TrimSpace(token), call); verdict.Outcome != Unsigned {
+			break
+		}
+	}
+	verifications.WithLabelValues(string(verdict.Outcome)).Inc()
+	return verdict
+}
+
+// verify fetches nothing for a token that does not fit its call.
+func (s *Service) verify(ctx context.Context, text string, call Invite) Verdict {
+	var claims passport
+	token, _, err := jwt.NewParser().ParseUnverified(text, &claims)
+	switch {
+	case err != nil || token.Method != jwt.SigningMethodES256 || token.Header["typ"] != "passport":
+		return Verdict{Outcome: Malformed}
+	case token.Header["ppt"] != extension:
+		return Verdict{Outcome: Unsigned}
+	case claims.fit(call) != Passed:
+		return Verdict{Outcome: claims.fit(call)}
+	case s.certificates == nil:
+		return Verdict{Outcome: Unchecked}
+	}
+	url, _ := token.Header["x5u"].(string)
+	signer := s.certificates.get(ctx, url, call.At)
+	if signer.key == nil {
+		return Verdict{Outcome: signer.lack}
+	}
+	if _, err := jwt.Parse(text, func(*jwt.Token) (any, error) { return signer.key, nil }, jwt.WithoutClaimsValidation()); err != nil {
+		return Verdict{Outcome: BadSignature}
+	}
+	return Verdict{Passed, claims.Attest}
+}

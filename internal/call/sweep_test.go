@@ -47,7 +47,7 @@ func consult(w *world, number string, target *end) (customer, held, consultation
 }
 
 var kinds = map[string]func(*world){
-	"signed": signedCall, "verified": verifiedCall, "signed outside": outsideSigner, "woken mobile": wokenMobile,
+	"signed": signedCall, "verified": verifiedCall, "signed outside": outsideSigner, "woken mobile": wokenMobile, "fax": faxAndBack,
 	"internal": func(w *world) {
 		a, b := w.connect(w.phone("100"), "101", w.phone("101"))
 		a.HangUp()

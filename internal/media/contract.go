@@ -64,6 +64,9 @@ type Spec struct {
 	Mix Mix `cbor:"154,keyasint,omitzero" level:"2"`
 
 	Track Track `cbor:"80,keyasint,omitzero" level:"2"`
+
+	// Fax says that the end sends and takes T.38 over UDPTL, in place of RTP.
+	Fax bool `cbor:"160,keyasint,omitempty" level:"2"`
 }
 
 // MaxAliases bounds a Spec's Aliases.

@@ -20,6 +20,9 @@ const Key = "c2NyaXB0ZWQgZW5kcG9pbnQncyBzZWNyZXQga2V5"
 // Fingerprint is that of every endpoint on WebSocket.
 const Fingerprint = "sha-256 00:01:02:03:04:05:06:07:08:09:10:11:12:13:14:15:16:17:18:19:20:21:22:23:24:25:26:27:28:29:30:31"
 
+// Fax stands for T.38 among codecs.
+const Fax = "udptl t38"
+
 // Session is one of the server's descriptions.
 type Session struct {
 	Anchor      netip.AddrPort
@@ -45,6 +48,9 @@ func parseSession(text string) Session {
 			ip = fields[2]
 		case strings.HasPrefix(line, "m=audio") && fields[1] != "0":
 			s.Anchor, _ = netip.ParseAddrPort(net.JoinHostPort(ip, fields[1]))
+		case strings.HasPrefix(line, "m=image") && fields[1] != "0":
+			s.Anchor, _ = netip.ParseAddrPort(net.JoinHostPort(ip, fields[1]))
+			s.Codecs = []string{Fax}
 		case strings.HasPrefix(line, "a=rtpmap:"):
 			s.Codecs = append(s.Codecs, strings.TrimPrefix(line, "a=rtpmap:"))
 		case strings.HasPrefix(line, "a=fingerprint:"):
@@ -126,7 +132,10 @@ func (c *Call) describe(offered []string) string {
 	if c.e.Flow.Transport == sip.WSS {
 		profile, attributes = "UDP/TLS/RTP/SAVPF", attributes+"a=rtcp-mux\r\na=ice-ufrag:test\r\na=setup:"+cmp.Or(c.e.Setup, "active")+"\r\na=fingerprint:"+Fingerprint+"\r\n"
 	}
-	c.version++
-	return fmt.Sprintf("v=0\r\no=- 1 %d IN %s\r\ns=-\r\nc=IN %[2]s\r\nt=0 0\r\nm=audio %d %s%s\r\n%sa=%s\r\n",
-		c.version, family+c.Audio.Addr().String(), c.Audio.Port(), profile, types, attributes, direction)
+	media := "audio"
+	if c.version++; slices.Equal(codecs, []string{Fax}) {
+		media, profile, types, attributes = "image", Fax, "", "a=T38VendorInfo:"+c.e.User+"\r\n"
+	}
+	return fmt.Sprintf("v=0\r\no=- 1 %d IN %s\r\ns=-\r\nc=IN %[2]s\r\nt=0 0\r\nm=%s %d %s%s\r\n%sa=%s\r\n",
+		c.version, family+c.Audio.Addr().String(), media, c.Audio.Port(), profile, types, attributes, direction)
 }

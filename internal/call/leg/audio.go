@@ -200,7 +200,7 @@ func (l *Leg) Spec(far Far, music string) media.Spec {
 	spec := media.Spec{
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
 		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives() || l.listensUnbilled(), Holds: l.Session.Holding,
-		WebRTC: l.webRTC(),
+		WebRTC: l.webRTC(), Fax: l.Faxing(),
 	}
 	if l.aim(&spec); !l.mayCarry() {
 		return spec

@@ -63,8 +63,8 @@ func partsOf(header func(name string) string, body []byte, nesting int) (parts [
 	return []Part{{Document{strings.Trim(header("Content-ID"), "<> "), header("Content-Type"), body}, strings.EqualFold(disposition["handling"], "optional")}}
 }
 
-// readDescription returns no description, and no error, for a message whose bodies may all be passed over.
-func readDescription(m *sipgo.MessageData) (sdp.Description, error) {
+// readAudioOrFax returns no description, and no error, for a message whose bodies may all be passed over.
+func readAudioOrFax(m *sipgo.MessageData) (sdp.Description, error) {
 	if kind, _ := ContentType(m); kind == sdp.ContentType && len(bytes.TrimSpace(m.Body())) > 0 {
 		return sdp.Parse(m.Body())
 	}
@@ -95,6 +95,10 @@ func ContentType(m *sipgo.MessageData) (kind string, params map[string]string) {
 
 // ReadOffer checks an INVITE or UPDATE and returns its description, if it has one, or else its refusal.
 func (t *Turn) ReadOffer(req *sipgo.Request) (sdp.Description, Reply) {
+	return t.readOffer(req, readDescription)
+}
+
+func (t *Turn) readOffer(req *sipgo.Request, read func(*sipgo.MessageData) (sdp.Description, error)) (sdp.Description, Reply) {
 	unknown := slices.DeleteFunc(sip.Options(req, "Require"), func(option string) bool { return slices.Contains(extensions, option) })
 	if len(unknown) > 0 {
 		return sdp.Description{}, Reply{Status: sipgo.StatusBadExtension, Fields: txn.Fields("").With("Unsupported", strings.Join(unknown, ", "))}
@@ -102,7 +106,7 @@ func (t *Turn) ReadOffer(req *sipgo.Request) (sdp.Description, Reply) {
 	if status, fields := session.CheckTimer(req); status != 0 {
 		return sdp.Description{}, Reply{Status: status, Fields: fields}
 	}
-	offer, err := readDescription(&req.MessageData)
+	offer, err := read(&req.MessageData)
 	switch {
 	case errors.Is(err, errNotSDP):
 		return offer, Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", sdp.ContentType).With("Accept-Encoding", "identity")}

@@ -281,7 +281,7 @@ func (in *Incoming) acked(s Side, req *sipgo.Request, at time.Time) {
 	if !in.Exchange.Delayed() || !in.Accepted() || s.State != Up {
 		return
 	}
-	answer, _ := readDescription(&req.MessageData)
+	answer, _ := readAudioOrFax(&req.MessageData)
 	switch {
 	case s.offers().takeAnswer(s.Session.Local, s.Session.Origin.Version, answer):
 		s.Note(Agreed)

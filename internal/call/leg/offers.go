@@ -181,7 +181,7 @@ func (s offers) refusal(offer sdp.Description, invite bool) Reply {
 
 // reinvited takes the end's re-INVITE. We answer it ourselves, and the peer hears of it only if its codec must change.
 func (s offers) reinvited(req *sipgo.Request, server txn.Server) {
-	offer, refusal := s.ReadOffer(req)
+	offer, refusal := s.readLaterOffer(req)
 	if refusal.Status == 0 {
 		refusal = s.refusal(offer, true)
 	}
@@ -206,7 +206,7 @@ func (s offers) takeInvite(req *sipgo.Request, in *Incoming) {
 }
 
 func (s offers) updated(req *sipgo.Request) Reply {
-	offer, refusal := s.ReadOffer(req)
+	offer, refusal := s.readLaterOffer(req)
 	if refusal.Status == 0 {
 		refusal = s.refusal(offer, false)
 	}

@@ -18,7 +18,7 @@ type Presence struct{ Side }
 
 // settleProbe asks the end whether it is there, when it is out of touch or has given no sign for too long.
 func (s Presence) settleProbe() {
-	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding, s.Now)
+	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
 	if s.Life.Tick(s.Now); txn.Due(s.Life.GoneAt(), s.Now) {
 		if s.Life.Spoke(); s.State == Up { // One that stays has its time anew.
 			s.unanswered()

@@ -146,7 +146,7 @@ func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 	}
 	s.Route().followDialog()
 	restore := false
-	if answer, _ := readDescription(&res.MessageData); !s.takeAnswer(out.Offer, out.Version, answer) {
+	if answer, _ := readAudioOrFax(&res.MessageData); !s.takeAnswer(out.Offer, out.Version, answer) {
 		// An end that accepts with no usable answer goes on as before, at our new address.
 		s.Session.Local, s.Session.RefusesChange = out.Offer, true
 		if restore = remote.Codecs.Shared(out.Offer.Codecs) == nil; restore { // It may have dropped the old codecs.

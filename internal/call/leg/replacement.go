@@ -122,7 +122,7 @@ func CallbackIn(m sipgo.Message) string {
 
 // calledBack makes the INVITE's dialog the leg's, in which it is then answered like a re-INVITE. The old one gets BYE.
 func (r *Replacement) calledBack(s Side, req *sipgo.Request, e Received) {
-	offer, refusal := s.ReadOffer(req)
+	offer, refusal := s.readLaterOffer(req)
 	if refusal.Status == 0 && s.Session.Downgrades(offer) {
 		refusal.Status = sipgo.StatusNotAcceptableHere
 	}

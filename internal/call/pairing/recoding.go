@@ -15,7 +15,7 @@ type Recoding struct {
 
 // Settle is for each step in which the legs talk. The asking lapses at until.
 func (r *Recoding) Settle(a, b *leg.Leg, now, until time.Time) {
-	if r.Over || r.Asked == 0 && !a.Undecodable() && !b.Undecodable() {
+	if r.Over || a.Faxing() || b.Faxing() || r.Asked == 0 && !a.Undecodable() && !b.Undecodable() {
 		return
 	}
 	if r.Asked == a.ID || r.Asked == 0 && a.Deaf() {

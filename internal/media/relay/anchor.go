@@ -86,12 +86,13 @@ type orders struct {
 	holds     bool // The peer gets none of the end's.
 	unsaved   bool
 	direct    bool
+	fax       bool
 	muxed     bool // The end has RTCP on its RTP port (RFC 5761).
 }
 
 func ordersOf(spec *media.Spec) orders {
 	return orders{
-		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, direct: spec.Direct,
+		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, direct: spec.Direct, fax: spec.Fax,
 		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote || spec.WebRTC.On(),
 	}
 }

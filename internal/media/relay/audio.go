@@ -13,11 +13,13 @@ import (
 // accept turns an Arrival from the end into Audio for its peer. It reports whether there is any.
 func (a *anchor) accept(e *link.Entry, w *worker) bool {
 	var plain []byte
-	switch kind, onControlPort := packet.Classify(e.Data), e.To != a.at; {
+	switch kind, onControlPort := a.kindOf(e.Data), e.To != a.at; {
 	case !a.considers(e.From, w):
 		strangers.Inc()
 	case a.lacksKeys():
 		forged.Inc()
+	case a.orders.fax && !onControlPort:
+		plain = a.acceptFax(e.From, e.Data, w)
 	case kind == packet.IsRTP && !onControlPort:
 		plain = a.acceptRTP(e.From, e.Data, w)
 	case kind == packet.IsRTCP && onControlPort != a.orders.muxed:
@@ -100,6 +102,9 @@ func (a *anchor) outdates(e *link.Entry) bool {
 
 // deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.
 func (a *anchor) deliver(e *link.Entry, w *worker) bool {
+	if a.orders.fax {
+		return !a.orders.deaf && a.prepare(e.Data, a.peerName, w)
+	}
 	if a.seat != nil {
 		if ready, taken := a.deliverBesideMix(e.Data, w); taken {
 			return ready
@@ -120,7 +125,10 @@ var fromMusic netip.AddrPort
 
 // prepare addresses and encrypts a packet for the end, as w.out. It returns false if it cannot be sent.
 func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
-	kind := packet.Classify(data)
+	if a.orders.fax && peer == fromMusic {
+		return false
+	}
+	kind := a.kindOf(data)
 	from, to := a.at, a.latch.Target(kind)
 	if kind == packet.IsRTCP && !a.orders.muxed {
 		from = netip.AddrPortFrom(from.Addr(), from.Port()+1)
@@ -130,7 +138,7 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	}
 	if kind == packet.IsRTCP {
 		a.roundTrips.Sent(data, w.now)
-	} else if a.conversation != nil && (peer != fromMusic || !a.mayHearWhispers()) {
+	} else if a.conversation != nil && !a.orders.fax && (peer != fromMusic || !a.mayHearWhispers()) {
 		a.conversation.Heard(data)
 	}
 	if a.srtp != nil {

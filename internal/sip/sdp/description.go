@@ -101,12 +101,7 @@ func connection(ip netip.Addr) string {
 // Write returns the description as text.
 func (d *Description) Write(origin Origin) []byte {
 	text := make([]byte, 0, 384)
-	line := func(parts ...string) {
-		for _, part := range parts {
-			text = append(text, part...)
-		}
-		text = append(text, "\r\n"...)
-	}
+	line := func(parts ...string) { text = appendLine(text, parts...) }
 	line("v=0\r\no=- ", number(origin.Session), " ", number(origin.Version), " ", connection(origin.Address))
 	line("s=-\r\nc=", connection(d.RTP.Addr()), "\r\nt=0 0")
 	if d.WebRTC != nil {
@@ -115,27 +110,10 @@ func (d *Description) Write(origin Origin) []byte {
 	for _, stream := range d.Declined[:d.Position] {
 		line("m=", stream)
 	}
-	media := []string{"m=audio", number(d.RTP.Port()), d.Profile}
-	if d.Profile == Plain {
-		media[2] = "RTP/AVP"
-	}
-	for _, codec := range d.Codecs {
-		media = append(media, number(codec.Type))
-	}
-	line(strings.Join(media, " "))
-	for _, codec := range d.Codecs {
-		line("a=rtpmap:", number(codec.Type), " ", codec.Format())
-		if codec.Params != "" {
-			line("a=fmtp:", number(codec.Type), " ", codec.Params)
-		}
-	}
-	if d.Ptime != 0 {
-		line("a=ptime:", number(d.Ptime))
-	}
-	if d.WebRTC != nil {
-		line(d.webRTCLines())
-	} else if d.Crypto.Suite != "" {
-		line("a=crypto:", number(d.Crypto.Tag), " ", d.Crypto.Suite, " inline:", d.Crypto.Key)
+	if d.Codecs.Fax() {
+		text = append(text, d.faxLines()...)
+	} else {
+		text = d.appendAudio(text)
 	}
 	line("a=", d.Direction.String())
 	for _, stream := range d.Declined[d.Position:] {
@@ -145,3 +123,36 @@ func (d *Description) Write(origin Origin) []byte {
 }
 
 func number[N int | uint8 | uint16 | uint32](n N) string { return strconv.FormatInt(int64(n), 10) }
+
+func (d *Description) appendAudio(text []byte) []byte {
+	media := []string{"m=audio", number(d.RTP.Port()), d.Profile}
+	if d.Profile == Plain {
+		media[2] = "RTP/AVP"
+	}
+	for _, codec := range d.Codecs {
+		media = append(media, number(codec.Type))
+	}
+	text = appendLine(text, strings.Join(media, " "))
+	for _, codec := range d.Codecs {
+		text = appendLine(text, "a=rtpmap:", number(codec.Type), " ", codec.Format())
+		if codec.Params != "" {
+			text = appendLine(text, "a=fmtp:", number(codec.Type), " ", codec.Params)
+		}
+	}
+	if d.Ptime != 0 {
+		text = appendLine(text, "a=ptime:", number(d.Ptime))
+	}
+	if d.WebRTC != nil {
+		text = appendLine(text, d.webRTCLines())
+	} else if d.Crypto.Suite != "" {
+		text = appendLine(text, "a=crypto:", number(d.Crypto.Tag), " ", d.Crypto.Suite, " inline:", d.Crypto.Key)
+	}
+	return text
+}
+
+func appendLine(text []byte, parts ...string) []byte {
+	for _, part := range parts {
+		text = append(text, part...)
+	}
+	return append(text, "\r\n"...)
+}

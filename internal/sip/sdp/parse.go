@@ -30,20 +30,28 @@ type section struct {
 	media                  []string // The m= line's fields.
 	connection, attributes string   // Whole lines.
 	web                    webLines
+	fax                    string // Whole lines.
 }
 
-// Parse reads a description, and chooses the first audio stream that we can relay.
+// Parse reads a description, and chooses the first audio stream that we can relay, or else the first of T.38.
 func Parse(body []byte) (Description, error) {
 	sections, err := split(string(body))
 	if err != nil {
 		return Description{}, err
 	}
-	var chosen Description
+	d, err := choose(sections, parseStream)
+	if errors.Is(err, ErrNoAudio) {
+		return choose(sections, parseFax)
+	}
+	return d, err
+}
+
+func choose(sections []section, parse func(session, stream *section) (Description, error)) (chosen Description, err error) {
 	var declined []*section
 	for i := range sections[1:] {
 		stream := &sections[1+i]
 		if !chosen.Known() {
-			if chosen, err = parseStream(&sections[0], stream); err != nil {
+			if chosen, err = parse(&sections[0], stream); err != nil {
 				return Description{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 			}
 			if chosen.Known() {
@@ -90,6 +98,8 @@ func split(text string) ([]section, error) {
 		case !strings.HasPrefix(line, "a=") || len(line) > maxValue:
 		case needed(line[2:]):
 			last.attributes += line + "\r\n"
+		case last.isFax():
+			last.takeFaxLine(line)
 		default:
 			last.web.take(line[2:])
 		}

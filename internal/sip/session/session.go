@@ -90,7 +90,7 @@ func (s *Session) Named() sdp.Codecs { return s.Remote.Codecs.With(s.Unoffered) 
 // Wants returns the codecs that the end's peer should use: those agreed, and DTMF if the end has that at all.
 func (s *Session) Wants() sdp.Codecs {
 	codecs := s.Codecs()
-	if codecs == nil || len(codecs.Keypad()) > 0 {
+	if codecs == nil || codecs.Fax() || len(codecs.Keypad()) > 0 {
 		return codecs
 	}
 	return codecs.With(s.Named().Keypad())
@@ -98,7 +98,7 @@ func (s *Session) Wants() sdp.Codecs {
 
 // Describe fills a frame, which says how the audio is carried, with our address, our key and the codecs.
 func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, ptime int) sdp.Description {
-	frame.RTP, frame.Named, frame.RTCPPort, frame.Codecs, frame.Ptime = at.RTP, sdp.Named{}, 0, codecs, ptime
+	frame.RTP, frame.Named, frame.RTCPPort, frame.Codecs, frame.Ptime = at.RTP, sdp.Named{}, 0, codecs.InOneStream(), ptime
 	if suite := frame.Crypto.Suite; suite != "" {
 		if s.Key == "" || s.Local.Known() && s.Local.Crypto.Suite != suite {
 			s.Key = sdp.NewKey(suite, at.Rand)
@@ -178,7 +178,7 @@ func (s *Session) Answer(at Site, offer sdp.Description, peer Peer) (sdp.Descrip
 // Mismatches reports whether the end could be asked to change, and should be: it may send a codec that is not among
 // those wanted, or may not send DTMF although both ends have it.
 func (s *Session) Mismatches(wanted sdp.Codecs) bool {
-	if wanted == nil || s.RefusesChange {
+	if wanted == nil || s.RefusesChange || wanted.Fax() && s.Key != "" {
 		return false
 	}
 	lacksKeypad := len(s.Local.Codecs.Keypad()) == 0 && slices.ContainsFunc(wanted.Keypad(), s.Named().Has)

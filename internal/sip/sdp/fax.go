@@ -1,0 +1,57 @@
+package sdp
+
+import (
+	"slices"
+	"strings"
+)
+
+// A T.38 stream over UDPTL (ITU-T T.38 Annex D) takes the audio's place, as if it were a codec. Its Params are its attributes, as whole lines.
+const (
+	faxType      = 255 // No RTP payload has it.
+	maxFaxParams = 1024
+)
+
+func (c Codec) fax() bool { return c.Type == faxType }
+
+// Fax reports whether the codecs stand for T.38.
+func (list Codecs) Fax() bool { return len(list) == 1 && list[0].fax() }
+
+// InOneStream leaves T.38 out of a list that has audio too.
+func (list Codecs) InOneStream() Codecs {
+	i := slices.IndexFunc(list, Codec.fax)
+	if i < 0 {
+		return list
+	}
+	if audio := list.Without(list[i : i+1]); slices.ContainsFunc(audio, Codec.Voice) {
+		return audio
+	}
+	return list[i : i+1]
+}
+
+func (s *section) isFax() bool {
+	return len(s.media) > 0 && s.media[0] == "image" && strings.EqualFold(s.media[2], "udptl") && strings.EqualFold(s.media[3], "t38")
+}
+
+func (s *section) takeFaxLine(line string) {
+	if strings.HasPrefix(strings.ToLower(line), "a=t38") && len(s.fax)+len(line) < maxFaxParams {
+		s.fax += line + "\r\n"
+	}
+}
+
+// parseFax is parseStream for T.38, whose address is written as audio's is.
+func parseFax(session, stream *section) (Description, error) {
+	if !stream.isFax() {
+		return Description{}, nil
+	}
+	asAudio := *stream
+	asAudio.media = []string{"audio", stream.media[1], "RTP/AVP", "0"}
+	d, err := parseStream(session, &asAudio)
+	if !d.Known() {
+		return Description{}, err
+	}
+	return Description{RTP: d.RTP, Named: d.Named, Direction: d.Direction, Codecs: Codecs{{Type: faxType, Name: "t38", Params: stream.fax}}}, nil
+}
+
+func (d *Description) faxLines() string {
+	return "m=image " + number(d.RTP.Port()) + " udptl t38\r\n" + d.Codecs[0].Params
+}

@@ -528,6 +528,8 @@ components:
     Leg:
       additionalProperties: false
       properties:
+        attestation:
+          type: string
         billable_ms:
           format: int64
           type: integer
@@ -1632,6 +1634,8 @@ components:
           type:
             - string
             - "null"
+        attestation:
+          type: string
         billable_ms:
           format: int64
           type: integer
@@ -1703,6 +1707,8 @@ components:
           type:
             - array
             - "null"
+        verification:
+          type: string
       required:
         - id
         - sip_call_id
@@ -2235,6 +2241,10 @@ components:
           additionalProperties:
             type: string
           type: object
+        push_webhook:
+          type: string
+        push_webhook_secret:
+          type: string
         queues:
           items:
             $ref: "#/components/schemas/Queue"
@@ -2552,6 +2562,9 @@ components:
       properties:
         address:
           type: string
+        called_number:
+          description: request-uri, to or p-called-party-id.
+          type: string
         country_code:
           type: string
         domain:
@@ -2583,6 +2596,8 @@ components:
           type:
             - array
             - "null"
+        sign:
+          type: boolean
         sources:
           items:
             type: string
@@ -2595,6 +2610,8 @@ components:
           type: string
         username:
           type: string
+        verify:
+          type: boolean
       required:
         - name
         - host

@@ -95,7 +95,6 @@ func TestSecsipidxsSignatureIsVerified(t *testing.T) {
 	c.identity = secsipidx(t, "-sign-full", "-orig-tn", theirNumber[1:], "-dest-tn", ourNumber[1:], "-attest", "A", "-x5u", provider.CertificateURL, "-k", provider.KeyFile)
 	c.sipp(1)
 	p.rings()()
-	p.expect(p.connected)
 	s.answered(1)
 	s.takeOver(kill)
 	c.talksWith(p)

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -25,12 +26,13 @@ func (c *client) fax(port string, args ...string) {
 	}, args...)...)
 }
 
-// faxTarget returns where the cluster last told SIPp to send its fax.
+// faxTarget returns where the cluster last told SIPp to send its fax. It goes by the version, since a copy of an old 200 may come last.
 func (c *client) faxTarget() (target netip.AddrPort) {
 	messages, _ := os.ReadFile(c.path("messages"))
-	for _, found := range regexp.MustCompile(`c=IN IP4 (\S+)\s+t=0 0\s+m=image (\d+)`).FindAllStringSubmatch(string(messages), -1) {
-		if found[1] != c.IP.String() {
-			target = netip.MustParseAddrPort(found[1] + ":" + found[2])
+	newest := 0
+	for _, found := range regexp.MustCompile(`o=- \d+ (\d+) .*\s+s=-\s+c=IN IP4 (\S+)\s+t=0 0\s+m=image (\d+)`).FindAllStringSubmatch(string(messages), -1) {
+		if version, _ := strconv.Atoi(found[1]); version > newest {
+			newest, target = version, netip.MustParseAddrPort(found[2]+":"+found[3])
 		}
 	}
 	return target

@@ -113,3 +113,42 @@ func midLine(mid string) string {
 	}
 	return "\r\na=mid:" + mid
 }
+
+// firstOfRTCP is the lowest number that cannot be told from RTCP on a shared port (RFC 5761 §4).
+const firstOfRTCP = 64
+
+// ForWebRTC leaves out the payload types for which Chromium refuses a whole description, such as G.726 under the reserved
+// number 2, and gives static ones their usual names. If no speech would remain, the refusal is left to the end.
+func (list Codecs) ForWebRTC() Codecs {
+	var fit Codecs
+	for _, codec := range list {
+		if codec.Type <= lastStatic {
+			codec.Name = ""
+		}
+		if codec.ClockRate() != 0 && (codec.Type < firstOfRTCP || codec.Type >= firstDynamic) {
+			fit = append(fit, codec)
+		}
+	}
+	if !slices.ContainsFunc(fit, Codec.Voice) {
+		return list
+	}
+	return fit
+}
+
+// ClearOf gives a free number to each of the codecs whose own stands for another codec in bound.
+func (list Codecs) ClearOf(bound Codecs) Codecs {
+	list = slices.Clone(list)
+	for i, codec := range list {
+		if !slices.ContainsFunc(bound, func(c Codec) bool { return c.Type == codec.Type && !c.Is(codec) }) {
+			continue
+		}
+		taken := slices.Concat(list, bound)
+		for number := uint8(firstDynamic); number <= lastDynamic; number++ {
+			if !slices.ContainsFunc(taken, func(c Codec) bool { return c.Type == number }) {
+				list[i] = Codec{Type: number, Name: codec.Format(), Params: codec.Params}
+				break
+			}
+		}
+	}
+	return list
+}

@@ -106,7 +106,7 @@ func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, pt
 		frame.Crypto.Key = s.Key
 	}
 	if frame.WebRTC != nil {
-		frame.WebRTC = s.offerWebRTC(frame.WebRTC)
+		frame.WebRTC, frame.Codecs = s.offerWebRTC(frame.WebRTC), frame.Codecs.ForWebRTC()
 	}
 	return frame
 }
@@ -181,6 +181,9 @@ func (s *Session) Mismatches(wanted sdp.Codecs) bool {
 	if wanted == nil || s.RefusesChange || wanted.Fax() && s.Key != "" {
 		return false
 	}
+	if s.Local.WebRTC != nil {
+		wanted = wanted.ForWebRTC()
+	}
 	lacksKeypad := len(s.Local.Codecs.Keypad()) == 0 && slices.ContainsFunc(wanted.Keypad(), s.Named().Has)
 	return lacksKeypad || !wanted.Understands(s.Local.Codecs.Shared(s.Remote.Codecs))
 }
@@ -196,6 +199,10 @@ func (s *Session) Reoffer(at Site, wanted sdp.Codecs) sdp.Description {
 		if shared := codecs.Shared(s.Wants()); shared != nil {
 			codecs = shared
 		}
+	}
+	if s.Local.WebRTC != nil {
+		// Chromium's session fails for good at an offer that rebinds a number of its last description. The next offer may.
+		codecs = codecs.ClearOf(s.Remote.Codecs)
 	}
 	return s.Describe(at, s.Local, codecs, s.Local.Ptime)
 }

@@ -27,6 +27,7 @@ func (s *step) callingBack(e CallingBack) {
 	s.Music = tenant.Music
 	s.standIn(routing.Party{Tenant: owner.Name, Number: e.Request.Number, Name: e.Request.Name})
 	target := routing.Target{Kind: routing.Queue, Tenant: owner.Name, Name: extension, Number: e.Request.Dialled, Label: e.Request.Label}
+	s.Recorders.reached(s.Directory, &target)
 	s.startScript(s.StandIn, program{Callback: &e.Callback}, target, &dialler{Hops: transferHops})
 }
 

@@ -89,8 +89,8 @@ func (s *step) logsOf(tenant string) (logs []notes.Log) {
 
 // facts leaves out the tenants that nobody follows, and those that have only the name of one that the call reached.
 func (s *step) facts() (now facts) {
-	for _, reached := range append([]records.Reached{{Tenant: s.Record.Tenant, At: s.Record.StartedAt}}, s.Record.Reached...) {
-		if tenant := reached.Tenant; s.logsOf(tenant) != nil && !reached.At.Before(s.Directory.DeletedAt(tenant)) {
+	for _, reached := range append([]records.Reached{{Tenant: s.Record.Tenant}}, s.Record.Reached...) {
+		if tenant := reached.Tenant; s.logsOf(tenant) != nil && !s.outlives(tenant) {
 			s.addFacts(&now, tenant)
 		} else {
 			s.Published = slices.DeleteFunc(s.Published, func(f fact) bool { return f.Tenant == tenant })

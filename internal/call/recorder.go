@@ -50,7 +50,7 @@ type recorder struct {
 func (r *recorder) settle(s *step, now talkers, index int) {
 	reason := r.reason(s, now)
 	begins := r.Draft == nil
-	if begins && reason != recording.None && reason != recording.Codec {
+	if begins && (reason != recording.None && reason != recording.Codec || s.outlives(r.Tenant)) {
 		return
 	}
 	if begins {

@@ -53,10 +53,12 @@ func (rs *recorders) ask(tenant string, setting directory.Recording) {
 	}
 }
 
-// absorb takes over the settings of a call whose legs a transfer brings into this one.
+// absorb takes over the settings and the pauses of a call whose legs a transfer brings into this one.
 func (rs *recorders) absorb(other recorders) {
 	for _, r := range other {
-		rs.ask(r.Tenant, r.Asked)
+		if rs.ask(r.Tenant, r.Asked); r.Paused {
+			rs.add(r.Tenant).Paused = true
+		}
 	}
 }
 
@@ -131,21 +133,35 @@ func (rs *recorders) judge(s *step, a, b *leg.Leg) {
 	}
 }
 
+// endsOf returns the legs of a tenant that are still in the call.
+func (c *call) endsOf(tenant string) []*leg.Leg {
+	return slices.DeleteFunc(slices.Clone(c.Legs), func(l *leg.Leg) bool { return l.State == leg.Clearing || l.Party.Tenant != tenant })
+}
+
+// inForce returns the setting by which a tenant's orders are judged.
+func (rs *recorders) inForce(s *step, tenant string) directory.Recording {
+	if r := rs.of(tenant); r != nil && r.Always {
+		return directory.RecordAlways
+	}
+	return rs.setting(s.Directory, tenant, s.endsOf(tenant)...)
+}
+
 func (rs *recorders) obey(s *step, tenant string, action order.Action) order.Refusal {
-	present := slices.DeleteFunc(slices.Clone(s.Legs), func(l *leg.Leg) bool { return l.State == leg.Clearing || l.Party.Tenant != tenant })
-	setting, r := rs.setting(s.Directory, tenant, present...), rs.of(tenant)
-	always := setting == directory.RecordAlways || r != nil && r.Always
-	switch {
-	case len(present) == 0:
+	switch setting := rs.inForce(s, tenant); {
+	case len(s.endsOf(tenant)) == 0:
 		return order.NoPart
-	case action == order.StartRecording && !always && !allowsRecording(setting):
+	case action == order.StartRecording && !allowsRecording(setting):
 		return order.NotRecordable
-	case action == order.StopRecording && always:
+	case action == order.StopRecording && setting == directory.RecordAlways:
 		return order.AlwaysRecorded
 	case action == order.StartRecording, action == order.StopRecording:
 		rs.add(tenant).Demanded = action == order.StartRecording
+	case action == order.PauseRecording:
+		rs.add(tenant).Paused = true
 	default:
-		rs.add(tenant).Paused = action == order.PauseRecording
+		for _, r := range *rs { // A tenant that has left can no longer end its own pause.
+			r.Paused = r.Paused && r.Tenant != tenant && len(s.endsOf(r.Tenant)) > 0
+		}
 	}
 	s.judged = talkers{}
 	s.Note(leg.Decided)
@@ -159,7 +175,7 @@ func (rs *recorders) pressed(s *step, l *leg.Leg, on bool) bool {
 	case s.View.Level < level.Two || !l.IsPhone() || l.State != leg.Up:
 		return false
 	case on:
-		return obeys(order.StartRecording) && obeys(order.ResumeRecording)
+		return obeys(order.StartRecording) && (rs.inForce(s, l.Party.Tenant) != directory.RecordAlways || obeys(order.ResumeRecording))
 	}
 	return rs.of(l.Party.Tenant) != nil && (obeys(order.StopRecording) || obeys(order.PauseRecording))
 }

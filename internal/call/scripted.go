@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
+	"stayline/internal/call/room"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
 	"stayline/internal/ledger/notes"
@@ -139,6 +140,10 @@ func (s *step) settleScript() {
 			p.admittedAt = s.Now
 			s.Note(leg.Admission)
 		}
+		return
+	}
+	if p.Program.Party != nil && s.Transfer == nil && s.outlives(p.Target.Tenant) { // Its room's name may be a namesake's by now.
+		s.end(room.Removed, s.Now)
 		return
 	}
 	effects := p.Advance(p.world(s, l), p.Program.running())

@@ -15,7 +15,7 @@ func (s *step) supervise(m *order.Message) order.Answer {
 	phone, watch := Phone{Tenant: m.Order.Tenant, Extension: m.Order.Party}, s.Watch
 	agent := s.findLeg(func(l *leg.Leg) bool { return l.Phone() == phone && s.mayBeWatched(l) })
 	switch {
-	case agent == nil, watch != nil && watch.Agent != agent.ID, watch == nil && (agent.Session.Holding || !agent.Audio.Anchor.IsValid()):
+	case agent == nil, s.outlives(phone.Tenant), watch != nil && watch.Agent != agent.ID, watch == nil && (agent.Session.Holding || !agent.Audio.Anchor.IsValid()):
 		return order.Answer{Refusal: "the agent cannot be heard in this call"}
 	case watch == nil:
 		id := media.NewMixID(string(s.Record.ID), fmt.Sprint(agent.ID, s.Now.UnixNano()))

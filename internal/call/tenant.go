@@ -20,6 +20,17 @@ func TenantOf(dir directory.Directory, caller auth.Caller, req *sipgo.Request) s
 	return party.Tenant
 }
 
+// outlives reports whether a tenant has been deleted since the call reached it. Any that has its name now is a stranger to the call.
+func (s *step) outlives(tenant string) bool {
+	since := s.Record.StartedAt
+	for _, reached := range s.Record.Reached {
+		if reached.Tenant == tenant {
+			since = reached.At
+		}
+	}
+	return since.Before(s.Directory.DeletedAt(tenant))
+}
+
 // othersSummaries describes the call to each other tenant that has a leg in it, as its record will.
 func (c *call) othersSummaries() (all []cluster.CallSummary) {
 	for _, reached := range c.Record.Reached {

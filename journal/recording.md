@@ -24,6 +24,11 @@ over each other sample by sample. That also joins the two holders of a drain, ea
 The same mark gives the gaps. They are read from the file, not from what the call believes of its faults, so a full disk or a lossy phone shows too. A sender that suppresses silence keeps its
 sequence numbers unbroken, and is told from loss by that.
 
+That rule hid a loss. A run of the contact centre on overloaded cores had a recording that lacked an agent's speech and did not say so. The same seed passed when it was run again, with 958 recordings,
+so the cause was sought in the code. Packets that came over a second late were taken for a new stream and placed at their arrival. The rest of their burst then overwrote itself, and the hole before them passed
+for suppressed silence: a test with a burst of 2 s kept 151 of 250 packets and listed no gap. Now each packet of a turn is dated back from those after it, and the hole before a stream that is still late is listed.
+It is not proven that this was that run's cause. The lab's judge could also blame a file for packets that an agent had sent before the call was connected, and was mended too.
+
 ## The draft is not a script's transaction
 
 The ledger keeps one numbered transaction for each call, so that an heir can repeat it. A recorder's would have displaced a queue's. But a save is conditional on the call's serial, so whatever goes with
@@ -44,6 +49,12 @@ The simulation paused every call at random, and found one wrong guess in 4 of it
 No decoder for G.722 or G.729 is to be had without cgo. Taking them out of the offer would fail calls to an end that has nothing else, so they are only moved to the back.
 If the callee picks one anyway, it is asked to change, and the caller follows only if it agrees. At first the callee's trial ended as soon as it agreed. With a crash at that step, the heir's two re-INVITEs
 made the ends swap codecs and settle on G.729 again. Both trials now stay until both ends have changed.
+
+## Cost
+
+The aim was 1,000 recorded calls for each core, and it is missed. Three nodes with 400 calls used 33.6, 34.6 and 31.5 s of CPU without recording, and 70.9, 71.4 and 68.7 s with it, for 8,880 s of recordings.
+That is 4.2 ms for each second, or 240 calls for each core. Copying and placing the packets is 0.07 ms of it. The rest has not been profiled. It has three HTTPS requests and three appends for each chunk,
+two readings of every member's chunks at the end, three copies of the file and the lab's download. The first things to try are one request for all of a server's chunks, and members that make the file from their own chunks.
 
 ## What is left
 

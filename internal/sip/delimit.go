@@ -12,7 +12,7 @@ func Delimit(data []byte) ([]byte, error) {
 	if len(message) == 0 {
 		return data, nil
 	}
-	head, body, complete := bytes.Cut(message, blankLine)
+	head, body, complete := bytes.Cut(message, []byte(blankLine))
 	if length, err := BodyLength(head); complete && err == nil && length == len(body) && len(message) <= MaxMessage {
 		return message, nil
 	}

@@ -26,12 +26,17 @@ func User(uri sipgo.Uri) string {
 // Values returns the value of each header of a parsed message that has the name, in order.
 func Values(message sipgo.Message, name string) []string {
 	var values []string
-	for _, header := range message.(interface{ Headers() []sipgo.Header }).Headers() {
-		if strings.EqualFold(header.Name(), name) {
+	for _, header := range headersOf(message) {
+		if isNamed(header, name) {
 			values = append(values, header.Value())
 		}
 	}
 	return values
+}
+
+func isNamed(header sipgo.Header, name string) bool {
+	own := header.Name()
+	return len(own) == len(name) && strings.EqualFold(own, name)
 }
 
 // Options returns the tokens of a header such as Supported or Require, in lower case.

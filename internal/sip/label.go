@@ -41,14 +41,14 @@ func LabelOf(message sipgo.Message) Label {
 
 // Label reads the first line and three headers, as this program writes them. It never looks at a body.
 func (p Packet) Label() (label Label) {
-	line, rest, _ := bytes.Cut(p.Data, crlf)
+	line, rest, _ := bytes.Cut(p.Data, []byte(crlf))
 	if first, second, _ := bytes.Cut(line, []byte(" ")); string(first) == "SIP/2.0" {
 		label.Status, _ = strconv.Atoi(string(second[:min(len(second), 3)]))
 	} else {
 		label.Method = sipgo.RequestMethod(first)
 	}
 	for len(line) > 0 {
-		line, rest, _ = bytes.Cut(rest, crlf)
+		line, rest, _ = bytes.Cut(rest, []byte(crlf))
 		switch name, value, _ := bytes.Cut(line, []byte(": ")); string(name) {
 		case "Call-ID":
 			label.CallID = string(value)

@@ -22,7 +22,7 @@ func TestAPacketsLabelIsThatOfItsMessageWhateverItsText(t *testing.T) {
 	if got := Reply(request.(*sipgo.Request), Flow{}, 180, "Ringing").Label(); got != want {
 		t.Errorf("the response is %+v", got)
 	}
-	if got := (Packet{Data: crlf}).Label(); got != (Label{}) {
+	if got := (Packet{Data: []byte(crlf)}).Label(); got != (Label{}) {
 		t.Errorf("a keep-alive is %+v", got)
 	}
 }

@@ -1,18 +1,14 @@
 package sip
 
 import (
+	"slices"
 	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
 )
 
 // Items splits a header's value at the commas that are outside quotes and angle brackets.
-func Items(value string) (items []string) {
-	for item := range (headerKind{list: true}).items([]byte(value)) {
-		items = append(items, string(item))
-	}
-	return items
-}
+func Items(value string) []string { return slices.Collect(headerKind{list: true}.items(value)) }
 
 // Address returns the first URI of a header that holds addresses, such as P-Asserted-Identity.
 func Address(message sipgo.Message, name string) (uri sipgo.Uri, found bool) {

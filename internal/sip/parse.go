@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -39,9 +38,9 @@ func tooLarge() *Malformed {
 	return &Malformed{Code: sipgo.StatusMessageTooLarge, Reason: "Message Too Large"}
 }
 
-var (
-	crlf      = []byte("\r\n")
-	blankLine = []byte("\r\n\r\n")
+const (
+	crlf      = "\r\n"
+	blankLine = "\r\n\r\n"
 )
 
 // headerParser leaves Referred-By as text, since nothing reads it. sipgo's own parser of Refer-To misses the URI after
@@ -67,15 +66,34 @@ func Parse(data []byte) (message sipgo.Message, err error) {
 	return message, err
 }
 
+// parser reads one message's head.
+type parser struct {
+	*usual
+	// apart gives each line memory of its own. Otherwise whoever keeps one value keeps the whole head.
+	apart bool
+}
+
+// maxShared is the longest head whose values share its memory.
+const maxShared = 2048
+
+func (p parser) own(line string) string {
+	if p.apart {
+		return strings.Clone(line)
+	}
+	return line
+}
+
 func parse(data []byte) (sipgo.Message, error) {
-	head, body, complete := bytes.Cut(bytes.TrimLeft(data, "\r\n"), blankLine)
-	startLine, fields, _ := bytes.Cut(head, crlf)
-	message, fault := parseStartLine(startLine)
+	head, body, complete := bytes.Cut(bytes.TrimLeft(data, crlf), []byte(blankLine))
+	startLine, fields, _ := strings.Cut(string(head), crlf)
+	// A server keeps far more registrations and subscriptions than calls.
+	p := parser{new(usual), len(head) > maxShared || strings.HasPrefix(startLine, "REGISTER") || strings.HasPrefix(startLine, "SUBSCRIBE")}
+	message, fault := p.startLine(p.own(startLine))
 	if message == nil {
 		return nil, fault
 	}
 	// The headers are read even after a fault, because a refusal has to repeat them.
-	headerFault := parseHeaders(message, fields)
+	headerFault := p.headers(message, fields)
 	switch {
 	case len(data) > MaxMessage:
 		fault = tooLarge()
@@ -96,9 +114,9 @@ func parse(data []byte) (sipgo.Message, error) {
 	return nil, fault
 }
 
-// parseStartLine returns no message if the line is not SIP at all.
-func parseStartLine(line []byte) (sipgo.Message, *Malformed) {
-	first, rest, _ := strings.Cut(string(line), " ")
+// startLine returns no message if the line is not SIP at all.
+func (p parser) startLine(line string) (sipgo.Message, *Malformed) {
+	first, rest, _ := strings.Cut(line, " ")
 	if hasLineEnd(line) {
 		return nil, badRequest("Bad Line Ending")
 	}
@@ -115,8 +133,8 @@ func parseStartLine(line []byte) (sipgo.Message, *Malformed) {
 		return nil, badRequest("Not SIP")
 	}
 	request := sipgo.NewRequest(sipgo.RequestMethod(first), sipgo.Uri{})
-	switch err := ParseURI(target, &request.Recipient); {
-	case err != nil || !validURI(&request.Recipient) || strings.Contains(version, " "):
+	switch {
+	case !p.target(target, &request.Recipient) || strings.Contains(version, " "):
 		return request, badRequest("Bad Request Line")
 	case !strings.EqualFold(version, "SIP/2.0"):
 		return request, &Malformed{Code: sipgo.StatusVersionNotSupported, Reason: "Version Not Supported"}
@@ -124,63 +142,77 @@ func parseStartLine(line []byte) (sipgo.Message, *Malformed) {
 	return request, nil
 }
 
-// parseHeaders adds every header that it can read, and returns the first fault.
-func parseHeaders(message sipgo.Message, fields []byte) (fault *Malformed) {
-	var (
-		count  int
-		parsed []sipgo.Header
-		line   = make([]byte, 0, 256)
-		once   = make([]string, 0, 8)
-	)
+func (p parser) target(text string, uri *sipgo.Uri) bool {
+	c := cursor{rest: text}
+	if read := p.readURI(&c); c.done() {
+		*uri = read
+		return true
+	}
+	return ParseURI(text, uri) == nil && validURI(uri)
+}
+
+// headers adds every header that it can read, and returns the first fault.
+func (p parser) headers(message sipgo.Message, fields string) (fault *Malformed) {
+	var count, seen int // The second has a bit for each syntax.
 	for field := range unfold(fields) {
-		name, value, found := bytes.Cut(field, []byte(":"))
-		kind := kindOf(bytes.TrimRight(name, " \t"))
-		if !found || !isToken(kind.name) || hasLineEnd(value) {
+		name, value, found := strings.Cut(p.own(field), ":")
+		kind := kindOf(name)
+		if !found || kind.syntax == anyText && !isToken(kind.name) || hasLineEnd(value) {
 			fault = firstOf(fault, badRequest("Bad Header Line"))
 			continue
 		}
-		if kind.single {
-			if slices.Contains(once, kind.name) {
-				fault = firstOf(fault, badRequest("Repeated "+kind.name))
-				continue
-			}
-			once = append(once, kind.name)
+		if kind.single && seen&(1<<kind.syntax) != 0 {
+			fault = firstOf(fault, badRequest("Repeated "+kind.name))
+			continue
 		}
-		for item := range kind.items(bytes.TrimSpace(value)) {
+		seen |= 1 << kind.syntax
+		for item := range kind.items(value) {
 			if count++; count > MaxHeaders {
 				return tooLarge()
 			}
-			line = kind.appendTidy(append(append(line[:0], kind.name...), ':'), item)
-			plain, params := line, []byte(nil)
-			if kind.name == "Via" && bytes.IndexByte(line, '"') >= 0 {
-				plain, params, _ = bytes.Cut(line, []byte(";"))
+			header := p.read(kind.name, kind.syntax, item)
+			if header == nil {
+				header = kind.parse(item)
 			}
-			if kind.addresses && bytes.IndexByte(line, '[') >= 0 {
-				plain = []byte(markHosts(string(line)))
-			}
-			var err error
-			if parsed, err = headerParser.ParseHeader(parsed[:0], plain); err != nil || len(parsed) != 1 || !valid(parsed[0]) {
+			if header == nil {
 				fault = firstOf(fault, badRequest("Bad "+kind.name))
 				continue
 			}
-			if via, isVia := parsed[0].(*sipgo.ViaHeader); isVia && params != nil {
-				via.Params = quotedParams(params)
-			}
-			message.AppendHeader(parsed[0])
+			message.AppendHeader(header)
 		}
 	}
 	return fault
 }
 
+// parse reads one value in any spelling. It returns nil for a bad one.
+func (k headerKind) parse(item string) sipgo.Header {
+	line := k.appendTidy(Append(make([]byte, 0, len(k.name)+1+len(item)), k.name, ":"), item)
+	plain, params := line, []byte(nil)
+	if k.syntax == viaSyntax && bytes.IndexByte(line, '"') >= 0 {
+		plain, params, _ = bytes.Cut(line, []byte(";"))
+	}
+	if k.addresses && bytes.IndexByte(line, '[') >= 0 {
+		plain = []byte(markHosts(string(line)))
+	}
+	parsed, err := headerParser.ParseHeader(make([]sipgo.Header, 0, 1), plain)
+	if err != nil || len(parsed) != 1 || !valid(parsed[0]) {
+		return nil
+	}
+	if via, isVia := parsed[0].(*sipgo.ViaHeader); isVia && params != nil {
+		via.Params = quotedParams(string(params))
+	}
+	return parsed[0]
+}
+
 // quotedParams reads parameters among which are quoted strings, which sipgo would split at a comma or semicolon.
 // A value keeps its quotes, unless it has white space, for which sipgo writes them again.
-func quotedParams(text []byte) (params sipgo.HeaderParams) {
+func quotedParams(text string) (params sipgo.HeaderParams) {
 	for len(text) > 0 {
 		end := 0
 		for end < len(text) && text[end] != ';' {
 			end = skipEnclosed(text, end)
 		}
-		name, value, _ := strings.Cut(string(text[:end]), "=")
+		name, value, _ := strings.Cut(text[:end], "=")
 		if strings.ContainsAny(value, " \t") {
 			value = strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)
 		}
@@ -189,8 +221,8 @@ func quotedParams(text []byte) (params sipgo.HeaderParams) {
 	return params
 }
 
-func hasLineEnd(text []byte) bool {
-	return bytes.IndexByte(text, '\r') >= 0 || bytes.IndexByte(text, '\n') >= 0
+func hasLineEnd(text string) bool {
+	return strings.IndexByte(text, '\r') >= 0 || strings.IndexByte(text, '\n') >= 0
 }
 
 func firstOf(earlier, later *Malformed) *Malformed {
@@ -249,12 +281,12 @@ func finish(message sipgo.Message, body []byte) *Malformed {
 // BodyLength returns the Content-Length of a message's head, which frames it on a stream. Without that
 // header there is no body. The error is a *Malformed.
 func BodyLength(head []byte) (int, error) {
-	for field := range unfold(head) {
-		name, value, _ := bytes.Cut(field, []byte(":"))
-		if kindOf(bytes.TrimRight(name, " \t")).name != "Content-Length" {
+	for field := range unfold(string(head)) {
+		name, value, _ := strings.Cut(field, ":")
+		if kindOf(name).name != "Content-Length" {
 			continue
 		}
-		length, err := strconv.ParseUint(string(bytes.TrimSpace(value)), 10, 32)
+		length, err := strconv.ParseUint(strings.TrimSpace(value), 10, 32)
 		if err == nil && len(head)+int(length) <= MaxMessage {
 			return int(length), nil
 		}

@@ -1,7 +1,6 @@
 package sip
 
 import (
-	"bytes"
 	"cmp"
 	"hash/fnv"
 	"net/netip"
@@ -41,68 +40,66 @@ type Replier struct {
 
 // NewReplier copies from the request, which need not be kept.
 func NewReplier(request *sipgo.Request, flow Flow) Replier {
-	echo := bytes.NewBuffer(make([]byte, 0, 384))
-	for _, via := range Vias(request, flow) {
-		echo.WriteString("Via: ")
-		echo.WriteString(via)
-		echo.Write(crlf)
-	}
+	echo := AppendVias(make([]byte, 0, 384), request, flow)
 	for _, header := range request.Headers() {
 		switch header.(type) {
 		case *sipgo.FromHeader, *sipgo.CallIDHeader, *sipgo.CSeqHeader:
-			header.StringWrite(echo)
-			echo.Write(crlf)
+			echo = AppendHeader(echo, header)
 		}
 	}
 	if to := request.To(); to != nil {
-		tag := fnv.New64a()
-		_, _ = tag.Write(echo.Bytes())
-		to.StringWrite(echo)
-		if !to.Params.Has("tag") {
-			echo.WriteString(";tag=" + strconv.FormatUint(tag.Sum64(), 36))
+		before := echo
+		if echo = AppendValue(append(echo, "To: "...), to); !to.Params.Has("tag") {
+			tag := fnv.New64a()
+			_, _ = tag.Write(before)
+			echo = strconv.AppendUint(append(echo, ";tag="...), tag.Sum64(), 36)
 		}
-		echo.Write(crlf)
+		echo = append(echo, crlf...)
 	}
-	return Replier{flow: flow, echo: echo.Bytes()}
+	return Replier{flow: flow, echo: echo}
 }
 
 // Reply returns a response without a body.
 func (r Replier) Reply(code int, reason string, headers ...sipgo.Header) Packet {
-	out := bytes.NewBuffer(make([]byte, 0, len(r.echo)+256))
-	out.WriteString("SIP/2.0 " + strconv.Itoa(code) + " " + reason + "\r\n")
-	out.Write(r.echo)
+	out := make([]byte, 0, len(r.echo)+len(reason)+40+160*len(headers))
+	out = append(Append(AppendNumber(out, "SIP/2.0 ", code), " ", reason, crlf), r.echo...)
 	for _, header := range headers {
-		header.StringWrite(out)
-		out.Write(crlf)
+		out = AppendHeader(out, header)
 	}
-	out.WriteString("Content-Length: 0\r\n\r\n")
-	return Packet{Flow: r.flow, Data: out.Bytes()}
+	return Packet{Flow: r.flow, Data: append(out, "Content-Length: 0"+blankLine...)}
 }
 
-// Vias returns the Via values for a response. The first says where the request came from (RFC 3581 §4).
-func Vias(request *sipgo.Request, flow Flow) []string {
-	var values []string
+// AppendVias appends the Via lines of a response. The first says where the request came from (RFC 3581 §4).
+func AppendVias(out []byte, request *sipgo.Request, flow Flow) []byte {
+	start := len(out)
 	for _, header := range request.Headers() {
-		via, ok := header.(*sipgo.ViaHeader)
-		if !ok {
-			continue
+		switch via, is := header.(*sipgo.ViaHeader); {
+		case is && len(out) == start:
+			out = append(appendStamped(append(out, "Via: "...), via, flow.Remote), crlf...)
+		case is:
+			out = AppendHeader(out, via)
 		}
-		if values == nil {
-			via = stamped(*via, flow)
-		}
-		values = append(values, via.Value())
 	}
-	return values
+	return out
 }
 
-func stamped(via sipgo.ViaHeader, flow Flow) *sipgo.ViaHeader {
-	via.Params = append(make(sipgo.HeaderParams, 0, len(via.Params)+1), via.Params...)
-	source := flow.Remote.Addr().String()
-	if via.Params.Has("rport") {
-		via.Params.Add("rport", strconv.Itoa(int(flow.Remote.Port())))
+func appendStamped(out []byte, via *sipgo.ViaHeader, remote netip.AddrPort) []byte {
+	source := remote.Addr().String()
+	needsPort := via.Params.Has("rport")
+	needsSource := needsPort || via.Host != source
+	out = appendSentBy(out, via)
+	for _, param := range via.Params {
+		switch {
+		case param.K == "rport" && needsPort:
+			out, needsPort = AppendNumber(out, ";rport=", remote.Port()), false
+		case param.K == "received" && needsSource:
+			out, needsSource = Append(out, ";received=", source), false
+		default:
+			out = appendParam(out, param)
+		}
 	}
-	if via.Params.Has("rport") || via.Host != source {
-		via.Params.Add("received", source)
+	if needsSource {
+		out = Append(out, ";received=", source)
 	}
-	return &via
+	return out
 }

@@ -1,7 +1,6 @@
 package sip
 
 import (
-	"bytes"
 	"iter"
 	"strings"
 )
@@ -13,6 +12,7 @@ import (
 type headerKind struct {
 	name      string
 	compact   string
+	syntax    syntax
 	single    bool // It may appear once.
 	list      bool // Commas separate values.
 	addresses bool // Its values have URIs.
@@ -24,29 +24,29 @@ var knownKinds = func() map[string]headerKind {
 	const address = ";="
 	kinds := map[string]headerKind{}
 	for _, kind := range []headerKind{
-		{name: "Via", compact: "v", list: true, separators: ";=/:"},
-		{name: "From", compact: "f", single: true, separators: address, addresses: true},
-		{name: "To", compact: "t", single: true, separators: address, addresses: true},
-		{name: "Contact", compact: "m", list: true, separators: address, addresses: true},
-		{name: "Route", list: true, addresses: true},
-		{name: "Record-Route", list: true, addresses: true},
-		{name: "Call-ID", compact: "i", single: true},
-		{name: "CSeq", single: true, separators: " "},
-		{name: "Content-Length", compact: "l", single: true},
-		{name: "Content-Type", compact: "c"},
+		{name: "Via", syntax: viaSyntax, compact: "v", list: true, separators: ";=/:"},
+		{name: "From", syntax: fromSyntax, compact: "f", single: true, separators: address, addresses: true},
+		{name: "To", syntax: toSyntax, compact: "t", single: true, separators: address, addresses: true},
+		{name: "Contact", syntax: contactSyntax, compact: "m", list: true, separators: address, addresses: true},
+		{name: "Route", syntax: routeSyntax, list: true, addresses: true},
+		{name: "Record-Route", syntax: recordRouteSyntax, list: true, addresses: true},
+		{name: "Call-ID", syntax: callIDSyntax, compact: "i", single: true},
+		{name: "CSeq", syntax: cseqSyntax, single: true, separators: " "},
+		{name: "Content-Length", syntax: lengthSyntax, compact: "l", single: true},
+		{name: "Content-Type", syntax: typeSyntax, compact: "c"},
 		{name: "Content-Encoding", compact: "e"},
-		{name: "Max-Forwards"},
+		{name: "Max-Forwards", syntax: hopsSyntax},
 		{name: "Expires"},
 		{name: "Authorization"},
 		{name: "Supported", compact: "k"},
 		{name: "Subject", compact: "s"},
 		{name: "Event", compact: "o"},
 		{name: "Allow-Events", compact: "u"},
-		{name: "Refer-To", compact: "r", list: true, addresses: true},
+		{name: "Refer-To", syntax: referToSyntax, compact: "r", list: true, addresses: true},
 		{name: "Referred-By", compact: "b"},
 		{name: "Session-Expires", compact: "x"},
 	} {
-		kinds[strings.ToLower(kind.name)] = kind
+		kinds[kind.name], kinds[strings.ToLower(kind.name)] = kind, kind
 		if kind.compact != "" {
 			kinds[kind.compact] = kind
 		}
@@ -54,55 +54,65 @@ var knownKinds = func() map[string]headerKind {
 	return kinds
 }()
 
-func kindOf(name []byte) headerKind {
+// kindOf takes what stands before a field's colon.
+func kindOf(name string) headerKind {
+	if kind, known := knownKinds[name]; known {
+		return kind
+	}
+	name = strings.TrimRight(name, " \t")
 	lower := make([]byte, 0, 32)
-	for _, c := range name {
+	for _, c := range []byte(name) {
 		lower = append(lower, toLower(c))
 	}
 	if kind, known := knownKinds[string(lower)]; known {
 		return kind
 	}
-	return headerKind{name: string(name)}
+	return headerKind{name: name}
 }
 
 // unfold yields each header field as one line.
-func unfold(fields []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for rest := fields; len(rest) > 0; {
-			var field []byte
-			field, rest, _ = bytes.Cut(rest, crlf)
-			field = field[:len(field):len(field)] // Appending must not write into the caller's data.
-			for len(rest) > 0 && isSpace(rest[0]) {
-				var more []byte
-				more, rest, _ = bytes.Cut(rest, crlf)
-				field = append(append(field, ' '), bytes.TrimLeft(more, " \t")...)
-			}
-			if !yield(field) {
+func unfold(fields string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for rest := fields; rest != ""; {
+			var field string
+			if field, rest = cutField(rest); !yield(field) {
 				return
 			}
 		}
 	}
 }
 
+func cutField(fields string) (field, rest string) {
+	if field, rest, _ = strings.Cut(fields, crlf); rest == "" || !isSpace(rest[0]) {
+		return field, rest
+	}
+	joined := []byte(field)
+	for rest != "" && isSpace(rest[0]) {
+		field, rest, _ = strings.Cut(rest, crlf)
+		joined = Append(joined, " ", strings.TrimLeft(field, " \t"))
+	}
+	return string(joined), rest
+}
+
 // items yields each value of a list, or the whole value of any other header.
-func (k headerKind) items(value []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		start := 0
-		for i := 0; k.list && i < len(value); i = skipEnclosed(value, i) {
+func (k headerKind) items(value string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		start, several := 0, k.list && strings.Contains(value, ",")
+		for i := 0; several && i < len(value); i = skipEnclosed(value, i) {
 			if value[i] == ',' {
-				if !yield(bytes.TrimSpace(value[start:i])) {
+				if !yield(strings.TrimSpace(value[start:i])) {
 					return
 				}
 				start = i + 1
 			}
 		}
-		yield(bytes.TrimSpace(value[start:]))
+		yield(strings.TrimSpace(value[start:]))
 	}
 }
 
 // appendTidy appends value with single spaces, none of them beside a separator, and with the names of its
 // parameters in lower case. Quoted strings and URIs in angle brackets stay as they are.
-func (k headerKind) appendTidy(out, value []byte) []byte {
+func (k headerKind) appendTidy(out []byte, value string) []byte {
 	if k.separators == "" {
 		return append(out, value...)
 	}
@@ -129,10 +139,10 @@ func (k headerKind) appendTidy(out, value []byte) []byte {
 }
 
 // skipEnclosed returns the index after the byte at i, or after the quoted string or <URI> that starts there.
-func skipEnclosed(value []byte, i int) int {
+func skipEnclosed(value string, i int) int {
 	switch value[i] {
 	case '<':
-		if end := bytes.IndexByte(value[i:], '>'); end >= 0 {
+		if end := strings.IndexByte(value[i:], '>'); end >= 0 {
 			return i + end + 1
 		}
 	case '"':

@@ -20,8 +20,10 @@ func URI(user, host string) string {
 
 // Value returns the first value of a header, or "".
 func Value(message sipgo.Message, name string) string {
-	if values := Values(message, name); len(values) > 0 {
-		return values[0]
+	for _, header := range headersOf(message) {
+		if isNamed(header, name) {
+			return header.Value()
+		}
 	}
 	return ""
 }

@@ -2,7 +2,6 @@ package sip
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -22,7 +21,7 @@ func TestQuotedViaParametersAreRepeatedAsTheyCame(t *testing.T) {
 	for _, param := range []string{`oc;oc-algo="loss,rate"`, `x="a;branch=b"`, `x="a, b"`, `x="a\"b,c"`, `x=""`, `x="a=b";y="<"`} {
 		via := "SIP/2.0/UDP 198.51.100.1;" + param + ";branch=z9hG4bK1"
 		request := requestWith(t, "Via: "+via+", "+via)
-		if got := Vias(request, flow); !slices.Equal(got, []string{via, via}) || request.Via().Params.GetOr("branch", "") != "z9hG4bK1" {
+		if got := string(AppendVias(nil, request, flow)); got != "Via: "+via+"\r\nVia: "+via+crlf || request.Via().Params.GetOr("branch", "") != "z9hG4bK1" {
 			t.Errorf("%s: %q", param, got)
 		}
 	}

@@ -163,7 +163,7 @@ func (s *SIP) Parse() (err error) {
 // Text returns Data, which it first sets from Message if need be.
 func (s *SIP) Text() []byte {
 	if s.Data == nil {
-		s.Data = []byte(s.Message.String())
+		s.Data = sip.Text(s.Message)
 	}
 	return s.Data
 }

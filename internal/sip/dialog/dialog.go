@@ -42,12 +42,18 @@ func Accept(invite *sipgo.Request, tag string) Dialog {
 	from, to := invite.From(), invite.To()
 	d := Dialog{
 		CallID: invite.CallID().Value(), LocalTag: tag, RemoteTag: from.Params.GetOr("tag", ""),
-		Local: "<" + to.Address.String() + ">", Remote: "<" + from.Address.String() + ">",
-		Target: from.Address.String(), Routes: recordRoutes(invite), NextRemote: invite.CSeq().SeqNo + 1,
+		Local: enclosed(&to.Address), Remote: enclosed(&from.Address),
+		Target: text(&from.Address), Routes: recordRoutes(invite.Headers()), NextRemote: invite.CSeq().SeqNo + 1,
 		Secure: invite.Recipient.IsEncrypted(),
 	}
 	d.Refresh(&invite.MessageData)
 	return d
+}
+
+func text(uri *sipgo.Uri) string { return string(sip.AppendURI(make([]byte, 0, 128), uri)) }
+
+func enclosed(uri *sipgo.Uri) string {
+	return string(append(sip.AppendURI(append(make([]byte, 0, 128), '<'), uri), '>'))
 }
 
 // Answered returns the dialog of a response to an INVITE of ours that we no longer know.
@@ -55,7 +61,7 @@ func Answered(res *sipgo.Response) Dialog {
 	from, to := res.From(), res.To()
 	d := Dialog{
 		CallID: res.CallID().Value(), LocalTag: from.Params.GetOr("tag", ""), Seq: res.CSeq().SeqNo,
-		Local: "<" + from.Address.String() + ">", Remote: "<" + to.Address.String() + ">", Target: to.Address.String(),
+		Local: enclosed(&from.Address), Remote: enclosed(&to.Address), Target: text(&to.Address),
 	}
 	d.Establish(res)
 	return d
@@ -63,7 +69,7 @@ func Answered(res *sipgo.Response) Dialog {
 
 // Establish takes the end's side from a response to our first INVITE (§12.1.2, §13.2.2.4).
 func (d *Dialog) Establish(res *sipgo.Response) {
-	d.RemoteTag, d.Routes = res.To().Params.GetOr("tag", ""), recordRoutes(res)
+	d.RemoteTag, d.Routes = res.To().Params.GetOr("tag", ""), recordRoutes(res.Headers())
 	slices.Reverse(d.Routes)
 	d.Refresh(&res.MessageData)
 }
@@ -73,15 +79,15 @@ func (d *Dialog) Refresh(m *sipgo.MessageData) {
 	if contact := m.Contact(); contact != nil && !contact.Address.Wildcard {
 		uri := contact.Address
 		uri.Headers = nil
-		d.Target = uri.String()
+		d.Target = text(&uri)
 	}
 }
 
-func recordRoutes(m sipgo.Message) []string {
+func recordRoutes(headers []sipgo.Header) []string {
 	var routes []string
-	for _, header := range m.GetHeaders("record-route") {
+	for _, header := range headers {
 		if route, ok := header.(*sipgo.RecordRouteHeader); ok {
-			routes = append(routes, route.Address.String())
+			routes = append(routes, text(&route.Address))
 		}
 	}
 	return routes
@@ -132,9 +138,9 @@ func (h Hop) Address(transport sip.Transport) sip.Host { return sip.HostAt(h.Hos
 
 // parameter finds one of a URI's parameters, whose names have no case (§19.1.4).
 func parameter(uri sipgo.Uri, name string) (string, bool) {
-	for _, key := range uri.UriParams.Keys() {
-		if strings.EqualFold(key, name) {
-			return uri.UriParams.Get(key)
+	for _, param := range uri.UriParams {
+		if strings.EqualFold(param.K, name) {
+			return param.V, true
 		}
 	}
 	return "", false
@@ -214,23 +220,15 @@ func (d *Dialog) route() (uri string, routes []string) {
 // Write returns a request in the dialog (§12.2.1.1).
 func (d *Dialog) Write(origin Origin, r Request) []byte {
 	uri, routes := d.route()
-	seq, to := strconv.FormatUint(uint64(r.Seq), 10), d.Remote
-	branch := sipgo.RFC3261BranchMagicCookie + d.LocalTag + "." + seq
-	if r.OwnBranch {
-		branch += "." + string(r.Method[:1]) + strconv.FormatUint(uint64(crc32.ChecksumIEEE([]byte(d.RemoteTag))), 36)
+	head := sip.Append(make([]byte, 0, 1024), string(r.Method), " ", uri, " SIP/2.0\r\nVia: SIP/2.0/", origin.Transport.String(), " ")
+	head = sip.Append(origin.Address.AppendTo(head), ";branch=", sipgo.RFC3261BranchMagicCookie, d.LocalTag)
+	if head = sip.AppendNumber(head, ".", r.Seq); r.OwnBranch {
+		head = strconv.AppendUint(append(head, '.', r.Method[0]), uint64(crc32.ChecksumIEEE([]byte(d.RemoteTag))), 36)
 	}
-	if d.RemoteTag != "" {
-		to += ";tag=" + d.RemoteTag
+	head = sip.AppendNumber(head, ";rport\r\nMax-Forwards: ", cmp.Or(max(r.MaxForwards, 0), 70))
+	if head = sip.Append(head, "\r\nFrom: ", d.Local, ";tag=", d.LocalTag, "\r\nTo: ", d.Remote); d.RemoteTag != "" {
+		head = sip.Append(head, ";tag=", d.RemoteTag)
 	}
-	hops := "70"
-	if r.MaxForwards > 0 {
-		hops = strconv.Itoa(r.MaxForwards)
-	}
-	fields := txn.Fields("Via: SIP/2.0/"+origin.Transport.String()+" "+origin.Address.String()+";branch="+branch+";rport\r\n"+
-		"Max-Forwards: "+hops+"\r\n"+
-		"From: "+d.Local+";tag="+d.LocalTag+"\r\n"+
-		"To: "+to+"\r\n"+
-		"Call-ID: "+d.CallID+"\r\n"+
-		"CSeq: "+seq+" "+string(r.Method)+"\r\n") + routeFields("Route", routes)
-	return txn.Write(string(r.Method)+" "+uri+" SIP/2.0", fields, r.Content)
+	head = sip.AppendNumber(sip.Append(head, "\r\nCall-ID: ", d.CallID), "\r\nCSeq: ", r.Seq)
+	return r.After(sip.Append(head, " ", string(r.Method), "\r\n", string(routeFields("Route", routes))))
 }

@@ -1,6 +1,6 @@
 package txn
 
-import "strconv"
+import "stayline/internal/sip"
 
 // Fields are header lines, each with its CRLF.
 type Fields string
@@ -10,7 +10,7 @@ func (f Fields) With(name, value string) Fields {
 	if value == "" {
 		return f
 	}
-	return f + Fields(name+": "+value+"\r\n")
+	return Fields(string(f) + name + ": " + value + "\r\n")
 }
 
 // Content is what a message carries beyond the headers of its transaction and dialog.
@@ -20,12 +20,11 @@ type Content struct {
 	Body   []byte `cbor:"3,keyasint,omitempty"`
 }
 
-// Write returns a whole message.
-func Write(startLine string, fields Fields, content Content) []byte {
-	framing := Fields("").With("Content-Type", content.Type).With("Content-Length", strconv.Itoa(len(content.Body)))
-	data := make([]byte, 0, len(startLine)+len(fields)+len(content.Fields)+len(framing)+len(content.Body)+4)
-	for _, part := range [...]Fields{Fields(startLine), "\r\n", fields, content.Fields, framing, "\r\n"} {
-		data = append(data, part...)
+// After returns a whole message, given its start line and the headers of its transaction and dialog. It appends to head.
+func (c Content) After(head []byte) []byte {
+	if head = append(head, c.Fields...); c.Type != "" {
+		head = sip.Append(head, "Content-Type: ", c.Type, "\r\n")
 	}
-	return append(data, content.Body...)
+	head = append(sip.AppendNumber(head, "Content-Length: ", len(c.Body)), "\r\n\r\n"...)
+	return append(append(make([]byte, 0, len(head)+len(c.Body)), head...), c.Body...)
 }

@@ -22,21 +22,19 @@ type Server struct {
 
 // Accept begins the transaction of a request that came on flow. Responses add tag to a To that has none.
 func Accept(req *sipgo.Request, flow sip.Flow, tag string) Server {
-	var echo Fields
-	for _, via := range sip.Vias(req, flow) {
-		echo = echo.With("Via", via)
+	text := sip.AppendVias(make([]byte, 0, 768), req, flow)
+	text = sip.AppendHeader(sip.AppendHeader(sip.AppendHeader(text, req.From()), req.CallID()), req.CSeq())
+	echoed := len(text)
+	if text = sip.AppendValue(text, req.To()); !req.To().Params.Has("tag") {
+		text = sip.Append(text, ";tag=", tag)
 	}
-	echo = echo.With("From", req.From().Value()).With("Call-ID", req.CallID().Value()).With("CSeq", req.CSeq().Value())
-	to := req.To().Value()
-	if !req.To().Params.Has("tag") {
-		to += ";tag=" + tag
-	}
-	return Server{Flow: flow, Seq: req.CSeq().SeqNo, Echo: string(echo), To: to}
+	both := string(text)
+	return Server{Flow: flow, Seq: req.CSeq().SeqNo, Echo: both[:echoed], To: both[echoed:]}
 }
 
 // Response writes the response with the transaction's Status.
 func (s *Server) Response(content Content) []byte {
-	return Write(StatusLine(s.Status), Fields(s.Echo).With("To", s.To), content)
+	return content.After(sip.Append(make([]byte, 0, 768), StatusLine(s.Status), "\r\n", s.Echo, "To: ", s.To, "\r\n"))
 }
 
 // Final reports whether the final response has been given.

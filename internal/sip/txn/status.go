@@ -14,11 +14,22 @@ var reasons = map[int]string{
 	604: "Does Not Exist Anywhere", 606: "Not Acceptable",
 }
 
+var statusLines = func() map[int]string {
+	lines := map[int]string{}
+	for status, reason := range reasons {
+		lines[status] = statusLine(status, reason)
+	}
+	return lines
+}()
+
+func statusLine(status int, reason string) string {
+	return "SIP/2.0 " + strconv.Itoa(status) + " " + reason
+}
+
 // StatusLine returns the first line of a response, without its CRLF.
 func StatusLine(status int) string {
-	reason, known := reasons[status]
-	if !known {
-		reason = "Refused"
+	if line, known := statusLines[status]; known {
+		return line
 	}
-	return "SIP/2.0 " + strconv.Itoa(status) + " " + reason
+	return statusLine(status, "Refused")
 }

@@ -33,7 +33,7 @@ var Common = Codecs{PCMU, PCMA, {Type: 9}, {Type: 18}, Opus, {Type: 101}}
 const lastStatic = 18
 
 // usualNames holds RFC 3551's static types, and the dynamic one that nearly every end gives to DTMF.
-var usualNames = map[uint8]string{
+var usualNames = [256]string{
 	0: "PCMU/8000", 3: "GSM/8000", 4: "G723/8000", 5: "DVI4/8000", 6: "DVI4/16000", 7: "LPC/8000", 8: "PCMA/8000",
 	9: "G722/8000", 10: "L16/44100/2", 11: "L16/44100", 12: "QCELP/8000", 13: "CN/8000", 14: "MPA/90000",
 	15: "G728/8000", 16: "DVI4/11025", 17: "DVI4/22050", 18: "G729/8000", 101: "telephone-event/8000",
@@ -57,7 +57,7 @@ func (c Codec) ClockRate() uint32 {
 
 // Is reports whether two codecs are the same, whatever their numbers.
 func (c Codec) Is(other Codec) bool {
-	if c.Type <= lastStatic && c.Type == other.Type {
+	if c.Type == other.Type && (c.Type <= lastStatic || c.Name == other.Name) {
 		return true // Ends spell static types in many ways, such as G729a.
 	}
 	return strings.EqualFold(c.Format(), other.Format())
@@ -71,25 +71,42 @@ func (c Codec) named(name string) bool {
 	return strings.EqualFold(own, name)
 }
 
-// Codecs are in order of preference.
+// Codecs are in order of preference. Lists share memory, so none is changed in place.
 type Codecs []Codec
 
 // Has reports whether the codec is listed, under any number.
 func (list Codecs) Has(codec Codec) bool { return slices.ContainsFunc(list, codec.Is) }
 
+// where returns the codecs that are wanted. It copies them only if others lie between them.
+func (list Codecs) where(wanted func(Codec) bool) Codecs {
+	kept, start := list[:0:0], 0
+	for i, codec := range list {
+		switch {
+		case !wanted(codec):
+		case len(kept) == 0:
+			kept, start = list[i:i+1:i+1], i
+		case start+len(kept) == i:
+			kept = list[start : i+1 : i+1]
+		default:
+			kept = append(kept, codec)
+		}
+	}
+	return kept
+}
+
 // Keypad returns those of the codecs that carry DTMF.
 func (list Codecs) Keypad() Codecs {
-	return slices.DeleteFunc(slices.Clone(list), func(c Codec) bool { return !c.named("telephone-event") })
+	return list.where(func(c Codec) bool { return c.named("telephone-event") })
 }
 
 // Without returns those of the codecs that other lacks.
 func (list Codecs) Without(other Codecs) Codecs {
-	return slices.DeleteFunc(slices.Clone(list), other.Has)
+	return list.where(func(c Codec) bool { return !other.Has(c) })
 }
 
 // Shared returns those of the codecs that other has too, or nil if none of them carries speech.
 func (list Codecs) Shared(other Codecs) Codecs {
-	shared := slices.DeleteFunc(slices.Clone(list), func(c Codec) bool { return !other.Has(c) })
+	shared := list.where(other.Has)
 	if !slices.ContainsFunc(shared, Codec.Voice) {
 		return nil
 	}
@@ -110,7 +127,7 @@ func (list Codecs) Understands(sent Codecs) bool {
 
 // Renumbers reports whether any of the codecs has another number in other.
 func (list Codecs) Renumbers(other Codecs) bool {
-	return !list.Understands(slices.DeleteFunc(slices.Clone(other), func(c Codec) bool { return !list.Has(c) }))
+	return !list.Understands(other.where(list.Has))
 }
 
 // WithRenumbered is With, but gives a codec whose number is taken a free one.

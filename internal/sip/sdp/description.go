@@ -3,10 +3,10 @@
 package sdp
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // ContentType is the media type of a description.
@@ -90,20 +90,23 @@ type Origin struct {
 	Address netip.Addr `cbor:"3,keyasint"`
 }
 
-// connection returns an address as the o= and c= lines give it.
-func connection(ip netip.Addr) string {
+// appendConnection appends an address as the o= and c= lines give it.
+func appendConnection(text []byte, ip netip.Addr) []byte {
 	if ip.Is6() {
-		return "IN IP6 " + ip.String()
+		return ip.AppendTo(append(text, "IN IP6 "...))
 	}
-	return "IN IP4 " + ip.String()
+	return ip.AppendTo(append(text, "IN IP4 "...))
 }
 
 // Write returns the description as text.
 func (d *Description) Write(origin Origin) []byte {
 	text := make([]byte, 0, 384)
 	line := func(parts ...string) { text = appendLine(text, parts...) }
-	line("v=0\r\no=- ", number(origin.Session), " ", number(origin.Version), " ", connection(origin.Address))
-	line("s=-\r\nc=", connection(d.RTP.Addr()), "\r\nt=0 0")
+	text = strconv.AppendUint(append(text, "v=0\r\no=- "...), uint64(origin.Session), 10)
+	text = strconv.AppendUint(append(text, ' '), uint64(origin.Version), 10)
+	text = appendConnection(append(text, ' '), origin.Address)
+	text = appendConnection(append(text, "\r\ns=-\r\nc="...), d.RTP.Addr())
+	line("\r\nt=0 0")
 	if d.WebRTC != nil {
 		line(d.WebRTC.sessionLines())
 	}
@@ -125,14 +128,12 @@ func (d *Description) Write(origin Origin) []byte {
 func number[N int | uint8 | uint16 | uint32](n N) string { return strconv.FormatInt(int64(n), 10) }
 
 func (d *Description) appendAudio(text []byte) []byte {
-	media := []string{"m=audio", number(d.RTP.Port()), d.Profile}
-	if d.Profile == Plain {
-		media[2] = "RTP/AVP"
-	}
+	text = strconv.AppendUint(append(text, "m=audio "...), uint64(d.RTP.Port()), 10)
+	text = append(append(text, ' '), cmp.Or(d.Profile, "RTP/AVP")...)
 	for _, codec := range d.Codecs {
-		media = append(media, number(codec.Type))
+		text = strconv.AppendUint(append(text, ' '), uint64(codec.Type), 10)
 	}
-	text = appendLine(text, strings.Join(media, " "))
+	text = appendLine(text)
 	for _, codec := range d.Codecs {
 		text = appendLine(text, "a=rtpmap:", number(codec.Type), " ", codec.Format())
 		if codec.Params != "" {

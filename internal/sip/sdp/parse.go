@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
-
-	pion "github.com/pion/sdp/v3"
 )
 
 // The reasons for which Parse fails.
@@ -27,11 +26,14 @@ const (
 
 // section is the session's part of a description, or one stream's.
 type section struct {
-	media                  []string // The m= line's fields.
-	connection, attributes string   // Whole lines.
-	web                    webLines
-	fax                    string // Whole lines.
+	media      []string // The m= line's fields.
+	connection string   // The whole line.
+	attributes []attribute
+	web        webLines
+	fax        string // Whole lines.
 }
+
+type attribute struct{ name, value string }
 
 // Parse reads a description, and chooses the first audio stream that we can relay, or else the first of T.38.
 func Parse(body []byte) (Description, error) {
@@ -74,14 +76,13 @@ func choose(sections []section, parse func(session, stream *section) (Descriptio
 	return chosen, nil
 }
 
-// split sorts the lines that matter by section. pion refuses a whole description for one stream of a kind
-// that it does not know, such as T.38, and those must be declined one by one.
+// split sorts the lines that matter by section. It accepts streams of any kind, such as T.38, since those must be declined one by one.
 func split(text string) ([]section, error) {
 	if !strings.HasPrefix(strings.TrimSpace(text), "v=0") {
 		return nil, fmt.Errorf("%w: it does not start with v=0", ErrMalformed)
 	}
 	sections := make([]section, 1, 2)
-	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\r' || r == '\n' }) {
+	for line := range lines(text) {
 		last := &sections[len(sections)-1]
 		switch line = strings.TrimSpace(line); {
 		case strings.HasPrefix(line, "m="):
@@ -92,24 +93,73 @@ func split(text string) ([]section, error) {
 			if len(media) < 4 || len(line) > 2*maxValue || len(sections) > maxStreams {
 				return nil, fmt.Errorf("%w: a bad m= line, or more than %d", ErrMalformed, maxStreams)
 			}
-			sections = append(sections, section{media: media})
+			sections = append(sections, section{media: media, attributes: make([]attribute, 0, 8)})
 		case strings.HasPrefix(line, "c="):
-			last.connection = line + "\r\n"
-		case !strings.HasPrefix(line, "a=") || len(line) > maxValue:
-		case needed(line[2:]):
-			last.attributes += line + "\r\n"
-		case last.isFax():
-			last.takeFaxLine(line)
-		default:
-			last.web.take(line[2:])
+			last.connection = line
+		case strings.HasPrefix(line, "a=") && len(line) <= maxValue:
+			last.take(line)
 		}
 	}
 	return sections, nil
 }
 
-func needed(attribute string) bool {
-	name, _, _ := strings.Cut(attribute, ":")
-	return slices.Contains([]string{"rtpmap", "fmtp", "ptime", "rtcp", "crypto"}, name) || slices.Contains(directionNames, name)
+// lines yields the text between line ends of any kind.
+func lines(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for rest := range strings.SplitSeq(text, "\n") {
+			for rest != "" {
+				var line string
+				if line, rest, _ = strings.Cut(rest, "\r"); !yield(line) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *section) take(line string) {
+	switch name, value, _ := strings.Cut(line[2:], ":"); {
+	case name == "rtpmap", name == "fmtp", name == "ptime", name == "rtcp", name == "crypto", slices.Contains(directionNames, name):
+		s.attributes = append(s.attributes, attribute{name, strings.TrimSpace(value)})
+	case s.isFax():
+		s.takeFaxLine(line)
+	default:
+		s.web.take(line[2:])
+	}
+}
+
+// parsePort reads an m= line's port, and passes over a count of ports.
+func parsePort(field string) (uint16, error) {
+	digits, rest, counted := strings.Cut(field, "/")
+	port, err := strconv.Atoi(digits)
+	if count, _, _ := strings.Cut(rest, "/"); err == nil && counted {
+		_, err = strconv.Atoi(count)
+	}
+	if err != nil || port != int(uint16(port)) {
+		return 0, fmt.Errorf("%q is not a port", field)
+	}
+	return uint16(port), nil
+}
+
+// parseConnection returns the address in a c= line, if there is a line and it has one.
+func parseConnection(line string) (string, error) {
+	if line == "" {
+		return "", nil
+	}
+	network, rest := cutWord(line)
+	family, rest := cutWord(rest)
+	host, rest := cutWord(rest)
+	if network != "c=IN" || family != "IP4" && family != "IP6" || rest != "" {
+		return "", errors.New("the c= line is not IN, then IP4 or IP6, and then an address")
+	}
+	return host, nil
+}
+
+func cutWord(text string) (word, rest string) {
+	if end := strings.IndexAny(text, " \t"); end >= 0 {
+		return text[:end], strings.TrimLeft(text[end:], " \t")
+	}
+	return text, ""
 }
 
 // parseStream returns no description for a stream that we cannot relay.
@@ -118,25 +168,21 @@ func parseStream(session, stream *section) (Description, error) {
 	if stream.media[0] != "audio" || !slices.Contains([]string{"RTP/AVP", "RTP/AVPF", Secure, "RTP/SAVPF"}, profile) {
 		return Description{}, nil
 	}
-	var parsed pion.SessionDescription
-	if err := parsed.UnmarshalString("v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\nm=" + strings.Join(stream.media, " ") + "\r\n" +
-		cmp.Or(stream.connection, session.connection) + session.attributes + stream.attributes); err != nil {
+	port, portErr := parsePort(stream.media[1])
+	host, hostErr := parseConnection(cmp.Or(stream.connection, session.connection))
+	if err := cmp.Or(portErr, hostErr); err != nil || port == 0 {
 		return Description{}, err
 	}
-	media := parsed.MediaDescriptions[0]
-	port := uint16(media.MediaName.Port.Value)
-	if port == 0 {
-		return Description{}, nil
-	}
-	if media.ConnectionInformation == nil || media.ConnectionInformation.Address == nil {
+	if host == "" {
 		return Description{}, errors.New("the audio stream has no c= line")
 	}
-	codecs, err := parseCodecs(media)
+	attributes := slices.Insert(stream.attributes, 0, session.attributes...)
+	codecs, err := parseCodecs(stream.media[3:], attributes)
 	if err != nil {
 		return Description{}, err
 	}
 	d := Description{Codecs: codecs.Shared(codecs)}
-	for _, attribute := range media.Attributes {
+	for _, attribute := range attributes {
 		d.take(attribute, port)
 	}
 	if secure := strings.HasPrefix(profile, Secure); overDTLS || secure && d.Crypto.Suite == "" {
@@ -149,7 +195,6 @@ func parseStream(session, stream *section) (Description, error) {
 		d.Codecs = d.Codecs.Shared(d.Codecs)
 		return d, nil
 	}
-	host := media.ConnectionInformation.Address.Address
 	switch ip, _ := netip.ParseAddr(host); {
 	case ip.IsUnspecified():
 		d.Direction |= SendOnly // RFC 2543's hold (RFC 3264 §8.4).
@@ -158,7 +203,7 @@ func parseStream(session, stream *section) (Description, error) {
 	case len(host) > maxValue:
 		return Description{}, errors.New("the address in the c= line is too long")
 	default:
-		d.Named = Named{strings.ToLower(host), port}
+		d.Named = Named{strings.Clone(strings.ToLower(host)), port}
 	}
 	if profile != "RTP/AVP" {
 		d.Profile = profile
@@ -166,32 +211,32 @@ func parseStream(session, stream *section) (Description, error) {
 	return d, nil
 }
 
-func (d *Description) take(attribute pion.Attribute, rtpPort uint16) {
-	first, _, _ := strings.Cut(strings.TrimSpace(attribute.Value), " ")
+func (d *Description) take(attribute attribute, rtpPort uint16) {
+	first, _, _ := strings.Cut(attribute.value, " ")
 	n, _ := strconv.ParseUint(first, 10, 16) // An optional number that cannot be read is left out.
-	switch direction := slices.Index(directionNames, attribute.Key); {
+	switch direction := slices.Index(directionNames, attribute.name); {
 	case direction >= 0:
 		d.Direction = Direction(direction)
-	case attribute.Key == "ptime":
+	case attribute.name == "ptime":
 		d.Ptime = int(n)
-	case attribute.Key == "rtcp" && uint16(n) != rtpPort+1:
+	case attribute.name == "rtcp" && uint16(n) != rtpPort+1:
 		d.RTCPPort = uint16(n)
-	case attribute.Key == "crypto" && d.Crypto.Suite == "":
-		d.Crypto, _ = parseCrypto(attribute.Value)
+	case attribute.name == "crypto" && d.Crypto.Suite == "":
+		d.Crypto, _ = parseCrypto(strings.Clone(attribute.value))
 	}
 }
 
-func parseCodecs(media *pion.MediaDescription) (Codecs, error) {
-	var codecs Codecs
-	for _, format := range media.MediaName.Formats {
+func parseCodecs(formats []string, attributes []attribute) (Codecs, error) {
+	codecs := make(Codecs, 0, min(len(formats), maxCodecs))
+	for _, format := range formats {
 		number, err := strconv.ParseUint(format, 10, 7)
 		if err != nil {
 			return nil, fmt.Errorf("payload type %q is not a number below 128", format)
 		}
-		codec := Codec{Type: uint8(number), Params: attributeOf(media, "fmtp", format)}
-		name := strings.TrimSuffix(attributeOf(media, "rtpmap", format), "/1")
+		codec := Codec{Type: uint8(number), Params: strings.Clone(attributeOf(attributes, "fmtp", format))}
+		name := strings.TrimSuffix(attributeOf(attributes, "rtpmap", format), "/1")
 		if !strings.EqualFold(name, usualNames[codec.Type]) {
-			codec.Name = name
+			codec.Name = strings.Clone(name)
 		}
 		if named := name != "" || codec.Type <= lastStatic && codec.Format() != ""; named && len(codecs) < maxCodecs {
 			codecs = append(codecs, codec)
@@ -200,9 +245,9 @@ func parseCodecs(media *pion.MediaDescription) (Codecs, error) {
 	return codecs, nil
 }
 
-func attributeOf(media *pion.MediaDescription, key, format string) string {
-	for _, attribute := range media.Attributes {
-		if number, value, _ := strings.Cut(strings.TrimSpace(attribute.Value), " "); attribute.Key == key && number == format {
+func attributeOf(attributes []attribute, key, format string) string {
+	for _, attribute := range attributes {
+		if number, value, _ := strings.Cut(attribute.value, " "); attribute.name == key && number == format {
 			return strings.TrimSpace(value)
 		}
 	}

@@ -252,7 +252,10 @@ func (r router) dial(tenant, dialled string) Target {
 	// An extension's own name may have a dot or a dash, but whoever writes 9-911 does not mean extension 9911.
 	digits := bare(dialled)
 	target := r.dialPublic(tenant, digits)
-	if extension, exists := r.extension(tenant, digits); exists && target.Failure == NotFound {
+	if target.Failure != NotFound {
+		return target
+	}
+	if extension, exists := r.extension(tenant, digits); exists {
 		return extension
 	}
 	return target

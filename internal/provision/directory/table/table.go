@@ -19,6 +19,7 @@ const maxChunk = 96 << 10
 type Chunk struct {
 	data   []byte
 	starts []uint32
+	keys   filter
 }
 
 // ParseChunk takes ownership of what Bytes returned.
@@ -37,8 +38,15 @@ func ParseChunk(data []byte) (*Chunk, error) {
 	if len(chunk.starts) == 0 {
 		return nil, errors.New("the chunk is empty")
 	}
-	chunk.starts = slices.Clone(chunk.starts)
-	return chunk, nil
+	return newChunk(data, slices.Clone(chunk.starts)), nil
+}
+
+func newChunk(data []byte, starts []uint32) *Chunk {
+	chunk := &Chunk{data, starts, newFilter(len(starts))}
+	for i := range starts {
+		chunk.keys.add(chunk.key(i))
+	}
+	return chunk
 }
 
 // Bytes returns the chunk's stored form, which the caller must not change.
@@ -71,17 +79,31 @@ type Table []*Chunk
 
 // seek returns the place of the first entry at or above key, which may be the end of a chunk.
 func (t Table) seek(key string) (chunk, entry int) {
-	chunk = max(0, sort.Search(len(t), func(i int) bool { return string(t[i].key(0)) > key })-1)
-	if len(t) > 0 {
-		entry = sort.Search(len(t[chunk].starts), func(i int) bool { return string(t[chunk].key(i)) >= key })
+	if chunk = t.chunkOf(key); len(t) > 0 {
+		entry = t[chunk].seek(key)
 	}
 	return chunk, entry
 }
 
+func (t Table) chunkOf(key string) int {
+	return max(0, sort.Search(len(t), func(i int) bool { return string(t[i].key(0)) > key })-1)
+}
+
+func (c *Chunk) seek(key string) int {
+	return sort.Search(len(c.starts), func(i int) bool { return string(c.key(i)) >= key })
+}
+
 // Get returns a key's value, or nil.
 func (t Table) Get(key string) []byte {
-	if chunk, entry := t.seek(key); chunk < len(t) && entry < len(t[chunk].starts) {
-		if found, value := t[chunk].entry(entry); string(found) == key {
+	if len(t) == 0 {
+		return nil
+	}
+	chunk := t[t.chunkOf(key)]
+	if !chunk.keys.mayHave(key) {
+		return nil
+	}
+	if entry := chunk.seek(key); entry < len(chunk.starts) {
+		if found, value := chunk.entry(entry); string(found) == key {
 			return value
 		}
 	}
@@ -152,7 +174,7 @@ func (c *Chunk) split() Table {
 	for i := range c.starts {
 		piece.add(c.entry(i))
 		if len(piece.data) >= target || i == len(c.starts)-1 {
-			pieces = append(pieces, &Chunk{slices.Clone(piece.data), slices.Clone(piece.starts)})
+			pieces = append(pieces, newChunk(slices.Clone(piece.data), slices.Clone(piece.starts)))
 			piece.data, piece.starts = piece.data[:0], piece.starts[:0]
 		}
 	}
@@ -162,7 +184,7 @@ func (c *Chunk) split() Table {
 // Size returns the bytes that the table takes in memory.
 func (t Table) Size() (bytes int) {
 	for _, chunk := range t {
-		bytes += len(chunk.data) + 4*len(chunk.starts)
+		bytes += len(chunk.data) + 4*len(chunk.starts) + 8*len(chunk.keys)
 	}
 	return bytes
 }

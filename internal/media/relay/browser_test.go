@@ -10,6 +10,7 @@ import (
 
 	"github.com/pion/srtp/v3"
 	"github.com/pion/stun/v4"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"stayline/internal/media"
 	"stayline/internal/media/webrtc"
@@ -196,5 +197,28 @@ func TestAHandshakeThatCannotBeUsedIsReportedWithoutKeys(t *testing.T) {
 				t.Errorf("%+v", got)
 			}
 		})
+	}
+}
+
+func TestAHandshakeWithAnotherCertificateCountsAsFailed(t *testing.T) {
+	failed := handshakesEnded.WithLabelValues("failed")
+	before := testutil.ToFloat64(failed)
+	c := newBrowserCall(t, media.WebRTC{Fingerprint: webrtc.Secret("another").Fingerprint()})
+	c.shake()
+	if c.outcome(); testutil.ToFloat64(failed) == before {
+		t.Error("it was not counted")
+	}
+}
+
+func TestTheGreetingIsRepeatedOnlySoOften(t *testing.T) {
+	h := handshake{anchor: &anchor{}, server: &webrtc.Server{Greeting: []byte("greeting")}, busy: true}
+	repeats := 0
+	for range 1000 {
+		if h.take(nil, spoiler, netip.AddrPort{}) != nil {
+			repeats++
+		}
+	}
+	if repeats < 20 || repeats > 50 {
+		t.Errorf("1,000 datagrams of %d bytes drew it %d times", len(spoiler), repeats)
 	}
 }

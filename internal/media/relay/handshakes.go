@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"net/netip"
 	"sync"
 
@@ -12,6 +13,9 @@ import (
 	"stayline/internal/media/engine"
 	"stayline/internal/media/webrtc"
 )
+
+// maxGreetings bounds what forged copies of a ClientHello can draw, since a greeting may be over 20 times their size.
+const maxGreetings = 32
 
 // handshake is an anchor's DTLS, until its Spec has the keys. It is under the anchor's lock.
 type handshake struct {
@@ -22,6 +26,7 @@ type handshake struct {
 	server  *webrtc.Server
 	client  *webrtc.Client
 
+	greetings   int
 	busy, ended bool
 	agreed      webrtc.Agreement // Zero if it has failed.
 }
@@ -72,7 +77,8 @@ func (r *Relay) shakeHands(ctx context.Context) {
 func (h *handshake) take(r *Relay, datagram []byte, from netip.AddrPort) []byte {
 	if h.from = from; h.client != nil {
 		h.client.Take(datagram)
-	} else if h.flights.Take(datagram) && h.server != nil {
+	} else if h.flights.Take(datagram) && h.server != nil && h.greetings < maxGreetings {
+		h.greetings++
 		return h.server.Greeting
 	}
 	h.advance(r)
@@ -136,6 +142,9 @@ func (h *handshake) greet(r *Relay, spec *media.WebRTC) {
 
 func (h *handshake) end(r *Relay, agreed webrtc.Agreement, err error) {
 	a := h.anchor
+	if err == nil && !a.spec.WebRTC.Fingerprint.Names(agreed.Certificate) {
+		err = errors.New("the end's certificate is not the one that its SDP named")
+	}
 	h.ended, h.agreed, a.hasNews, a.urgent = true, agreed, true, true
 	if r.announce(a); err != nil {
 		handshakesEnded.WithLabelValues("failed").Inc()

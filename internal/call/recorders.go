@@ -126,7 +126,8 @@ func (rs *recorders) judge(s *step, a, b *leg.Leg) {
 		if l == nil || l == b && a != nil && a.Party.Tenant == b.Party.Tenant {
 			continue
 		}
-		if setting := rs.setting(s.Directory, l.Party.Tenant, a, b); setting == directory.RecordAlways || rs.of(l.Party.Tenant) != nil {
+		setting := rs.setting(s.Directory, l.Party.Tenant, a, b)
+		if setting == directory.RecordAlways || setting == directory.RecordNever && s.Script.party() != nil || rs.of(l.Party.Tenant) != nil {
 			r := rs.add(l.Party.Tenant)
 			r.Always, r.Excluded = r.Always || setting == directory.RecordAlways, setting == directory.RecordNever
 		}
@@ -183,6 +184,12 @@ func (rs *recorders) pressed(s *step, l *leg.Leg, on bool) bool {
 // paused reports whether any tenant has asked that nothing be stored. That holds for the others' recordings too.
 func (rs *recorders) paused() bool {
 	return slices.ContainsFunc(*rs, func(r *recorder) bool { return r.Paused })
+}
+
+// forbid reports whether the other parties in a tenant's room must not record what this one says.
+func (rs *recorders) forbid(tenant string) bool {
+	r := rs.of(tenant)
+	return rs.paused() || r != nil && r.Excluded
 }
 
 func (rs *recorders) deadline() (next time.Time) {

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/order"
+	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 )
 
@@ -126,6 +127,20 @@ func TestACallbackIsRecordedAsItsQueueSays(t *testing.T) {
 			customer.Answer()
 			w.talks(b, customer)
 			expect(w, "the tracks", w.tracksRunning(), c.tracks)
+		})
+	}
+}
+
+func TestARoomMarksTheSpeechThatMustNotBeRecorded(t *testing.T) {
+	for _, setting := range []directory.Recording{"", directory.RecordAlways, directory.RecordNever} {
+		scripted(t, func(w *world) {
+			w.withRooms(func(t *directory.Tenant) { t.Phones[0].Record = setting })
+			a := w.phone("100").Dial("801")
+			marked := func() bool { spec, _ := w.anchorOf(a); return spec.Mix.Speaks&media.Unrecorded != 0 }
+			w.meet(a)
+			expect(w, "the mark", marked(), setting == directory.RecordNever)
+			w.give(order.Order{Action: order.PauseRecording})
+			expect(w, "the mark in a pause", marked(), true)
 		})
 	}
 }

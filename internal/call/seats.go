@@ -13,6 +13,9 @@ import (
 func (c *call) seat(l *leg.Leg, spec *media.Spec) {
 	if c.Script.has(l) && l.State == leg.Up {
 		spec.Mix = cmp.Or(c.Script.Program.Party.Mix(), c.Script.Program.Supervisor.Mix())
+		if c.Script.party().Mix().Speaks != 0 && c.Recorders.forbid(c.Script.Target.Tenant) {
+			spec.Mix.Speaks |= media.Unrecorded
+		}
 	}
 	if c.Watch == nil && l.Audio.Conversion == nil || c.peer(l) == nil {
 		return

@@ -52,8 +52,9 @@ func (d *decoder) decodeOpus(buffer *[maxSamples]int16, payload []byte) []int16 
 
 // output is one stream that a mix makes.
 type output struct {
-	hears media.MixChannels
-	codec media.Codec
+	speaks media.MixChannels
+	hears  media.MixChannels
+	codec  media.Codec
 
 	encoder playback.Encoder
 	samples [frameSize]int16

@@ -95,11 +95,12 @@ func (x *mix) play(where place, frame uint32, send Send) (load int) {
 		}
 		out := x.outputOf(s)
 		if out.frame != frame || out.payload == nil {
-			load += out.encode(x.sum(s), s.play)
-			out.frame = frame
+			samples, speaks := x.sum(s)
+			load += out.encode(samples, s.play)
+			out.frame, out.speaks = frame, speaks
 		}
 		if len(out.payload) > 0 {
-			x.out = Frame{ID: where.id, Hears: s.hears, Codec: s.play, Timestamp: frame, Payload: out.payload}
+			x.out = Frame{ID: where.id, Speaks: out.speaks, Hears: s.hears, Codec: s.play, Timestamp: frame, Payload: out.payload}
 			send(where.at, s.anchor, &x.out)
 		}
 	}
@@ -147,11 +148,12 @@ func (x *mix) outputOf(s *seat) *output {
 	return x.shared[len(x.shared)-1]
 }
 
-// sum returns what a seat hears.
-func (x *mix) sum(listener *seat) (samples [frameSize]int16) {
+// sum returns what a seat hears, and the channels of those who say it.
+func (x *mix) sum(listener *seat) (samples [frameSize]int16, speaks media.MixChannels) {
 	var total [frameSize]int32
 	for _, s := range x.speakers {
 		if s != listener && s.speaks&listener.hears != 0 {
+			speaks |= s.speaks
 			for i, sample := range &s.samples {
 				total[i] += int32(sample)
 			}
@@ -160,5 +162,5 @@ func (x *mix) sum(listener *seat) (samples [frameSize]int16) {
 	for i, sample := range &total {
 		samples[i] = int16(min(max(sample, -math.MaxInt16), math.MaxInt16))
 	}
-	return samples
+	return samples, speaks
 }

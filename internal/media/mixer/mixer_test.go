@@ -232,3 +232,19 @@ func BenchmarkFrame(b *testing.B) {
 		}
 	}
 }
+
+func TestAFrameSaysThatItHasUnrecordedSpeech(t *testing.T) {
+	m := meeting{Mixer: New()}
+	listener, speaker := m.add(media.PCMU, 300), m.add(media.PCMU, 500)
+	for _, speaks := range []media.MixChannels{media.Floor | media.Unrecorded, media.Floor} {
+		speaker.Speaks = speaks
+		m.talk(20)
+		m.expect(t, listener, speaker)
+		got := map[netip.AddrPort]media.MixChannels{}
+		m.frame++
+		m.Tick(m.frame, func(_ netip.Addr, to netip.AddrPort, f *Frame) { got[to] = f.Speaks })
+		if got[listener.anchor] != speaks || got[speaker.anchor] != media.Floor {
+			t.Errorf("with a speaker on %b the frames have %v", speaks, got)
+		}
+	}
+}

@@ -138,7 +138,7 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	}
 	if kind == packet.IsRTCP {
 		a.roundTrips.Sent(data, w.now)
-	} else if a.conversation != nil && !a.orders.fax && (peer != fromMusic || !a.mayHearWhispers()) {
+	} else if a.conversation != nil && !a.orders.fax && (peer != fromMusic || a.mayRecordMix()) {
 		a.conversation.Heard(data)
 	}
 	if a.srtp != nil {

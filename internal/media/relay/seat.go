@@ -33,6 +33,8 @@ type seat struct {
 	tick, played int64
 	offset       uint32
 	press        press
+	// unrecorded says that the last frame had speech which no recording may have.
+	unrecorded bool
 }
 
 func (s *seat) locate(mix *media.Mix, w *worker) netip.Addr {
@@ -96,6 +98,10 @@ func (a *anchor) mixedWithin(span, now time.Duration) bool {
 // mayHearWhispers keeps the end's mix out of its recording, which a customer may be given. That has its peer's speech instead.
 func (a *anchor) mayHearWhispers() bool { return a.spec.Mix.Hears&media.Whisper != 0 }
 
+func (a *anchor) mayRecordMix() bool {
+	return !a.mayHearWhispers() && (a.seat == nil || !a.seat.unrecorded)
+}
+
 // deliverMixed is deliver for a mixer's frame. It must be of the end's present mix, mixer and channels.
 func (a *anchor) deliverMixed(e *link.Entry, w *worker) bool {
 	s, mix := a.seat, &a.spec.Mix
@@ -120,6 +126,6 @@ func (a *anchor) deliverMixed(e *link.Entry, w *worker) bool {
 	if frame <= s.played {
 		return false
 	}
-	s.played = frame
+	s.played, s.unrecorded = frame, f.Speaks&media.Unrecorded != 0
 	return a.prepare(a.carry(w.plain[:], frame, f.Payload), fromMusic, w)
 }

@@ -62,12 +62,17 @@ Harsh 21024214 was 1.3 s short, and was never read. It no longer fails, at 68b93
 
 ## What is left
 
-A callee that rings through a fault is not asked afterwards whether it still rings. If it answers within 8.5 s on UDP, or at any time on a connection, its leg has a doubt back to its 180, though its bill is right. A copy of the INVITE, a second after the fault, would settle that.
+A callee that rings through a fault is not asked afterwards whether it still rings. If it answers within 8.5 s on UDP, or at any time on a connection, its leg has a doubt back to its 180, though its bill is right. [A copy of the INVITE](../experiments/ring-check/README.md), a second after the fault, settles that.
 
 Each new batch of seeds has found a bill that was shorter than it need be, or outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All are mended.
 At 410942af, 25,000 usual, 5,000 harsh and 2,500 silent seeds from 31020000 had no bill outside its doubt. Two usual ones state a doubt where the judge sees no fault:
 
 - In 31034736 a move of 0.4 s lost a BYE's first copy, and the network its third. The bill is 0.5 s short.
-- In 31041749 a callee's 200 came in a run of faults, and its leg is 1 s short. The cause was not traced.
+- In 31041749 the network lost a callee's first 200, and two drains at once its second. Its leg is 1 s short.
+
+Two of the first 2,000 seeds with queues fail for other reasons. In both the judge may ask for more than a server can know, but it was left as it is.
+
+- In queue seed 272 a restarted server's first probes went unanswered, so for under a second it doubted that it reached the ends. A 200 that came 0.6 s later could have been a third copy, and its leg has a doubt of 5.4 s. The bill is right.
+- In queue race seed 744 a site was lost 0.45 s after a caller's ACK, and a save took 0.48 s there. The bill starts at the takeover and is 1.3 s short, within its doubt. The judge's time for a save ignores the distance between sites.
 
 **Tests.** `TestSeedsThatOnceGaveAShortBill`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

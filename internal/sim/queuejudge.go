@@ -36,6 +36,12 @@ func (s *stage) queue(extension string) directory.Queue {
 	return q
 }
 
+// Without a fault, an agent rings within offerTime and offerTrips between sites of the decision.
+const (
+	offerTime  = 250 * time.Millisecond
+	offerTrips = 16
+)
+
 // checkOffer is for each end as it begins to ring.
 func (s *stage) checkOffer(e *end) {
 	w, q := s.world, s.queuerOf(e)
@@ -43,6 +49,9 @@ func (s *stage) checkOffer(e *end) {
 		return
 	}
 	decidable := q.from // The offer cannot have been decided before.
+	if !w.plan.Rough && !s.struckSince(decidable) {
+		decidable = max(decidable, w.now-offerTime-offerTrips*w.plan.SiteRTT)
+	}
 	for _, other := range w.street.ends {
 		if other.party == e.party && other.End.Ended != 0 {
 			decidable = max(decidable, sinceStart(other.End.Ended))

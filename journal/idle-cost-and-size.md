@@ -45,6 +45,11 @@ even without the ends. It now sends under 7,500.
 - I expected the grantor's look at every server to be its cost. That was 3%; the rest is wake-ups and sends.
 - A fifth fewer thread switches gained nothing measurable with 9 servers.
 
+## A hundred servers on one machine
+
+`hundred-servers` ran on a machine of 32 cores that did nothing else, three times each with fcf2955 and eb5b138, alternately. **None of the six clusters was ready within the lab's two minutes.**
+Each run took 3,681 to 3,815 s of processor time, which is nearly all 32 cores, and the builds hardly differed. So the idle cost among 34 servers, which would be 15 cores for 100, does not predict the start. That start has not been profiled.
+
 ## What is left
 
 - At this rate a grantor needs about half a core with 100 servers. The shorter lease doubles a large cluster's renewals.

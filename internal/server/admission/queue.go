@@ -110,6 +110,13 @@ func (q *Queue) Arrived(id ident.CallID, at time.Time) time.Time {
 	return at
 }
 
+// Overloaded reports whether Sheds may refuse anything.
+func (q *Queue) Overloaded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.overloaded
+}
+
 // Sheds reports whether to refuse a tenant's call before it is even challenged, which costs a fraction of refusing it
 // afterwards. Anyone can name a tenant, so asking takes nothing from the tenant's share.
 func (q *Queue) Sheds(id ident.CallID, tenant string) bool {

@@ -50,8 +50,7 @@ func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (take
 }
 
 func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
-	emergency := call.IsEmergency(dir, request, at)
-	if tenant := claimedTenant(dir, request); tenant != "" && !emergency && !auth.Signed(request) && e.Queue.Sheds(id, tenant) {
+	if e.Queue.Overloaded() && e.sheds(id, dir, request, at) {
 		e.SendSIP(admission.Refusal(request, flow, false))
 		return true
 	}
@@ -63,12 +62,13 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		e.SendSIP(*refusal)
 		return true
 	}
+	arrived := at
 	// After an outage a connection's INVITEs are taken for old. One that answers a challenge is no older than that.
 	if challenged := auth.ChallengedAt(request, e.Self); challenged.After(at) && !challenged.After(e.Now()) {
 		at = challenged
 	}
 	e.Queue.Offer(admission.Call{
-		ID: id, Tenant: call.TenantOf(dir, caller, request), Emergency: emergency, At: at,
+		ID: id, Tenant: call.TenantOf(dir, caller, request), Emergency: call.IsEmergency(dir, request, arrived), At: at,
 		Admit: func() {
 			e.Loop.Post(func() {
 				if invite := e.received(id, request, flow, at); !e.Owner.Deliver(invite) {
@@ -79,6 +79,12 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		Refuse: func() { e.refuse(id, request, flow, at, caller) },
 	}, e.Now())
 	return true
+}
+
+// sheds reports whether an INVITE is refused without a challenge.
+func (e *Edge) sheds(id ident.CallID, dir directory.Directory, request *sipgo.Request, at time.Time) bool {
+	tenant := claimedTenant(dir, request)
+	return tenant != "" && !auth.Signed(request) && !call.IsEmergency(dir, request, at) && e.Queue.Sheds(id, tenant)
 }
 
 // refuse is for a call that the queue has no room for. Just after an address has come, its INVITE may be a copy of one that the

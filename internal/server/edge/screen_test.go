@@ -41,6 +41,7 @@ func (d *door) Check(time.Time, directory.Directory, *sipgo.Request, sip.Flow) (
 // newFullDoor returns a door at which the next call has to wait.
 func newFullDoor(t *testing.T, caller auth.Caller) *door {
 	dir, err := directory.Build(directory.File{
+		Tenants:   []directory.Tenant{{Name: "acme", Domain: "example.net"}},
 		Trunks:    []directory.Trunk{{Name: "carrier", Host: "192.0.2.9"}},
 		Emergency: []directory.Emergency{{Number: "911", Trunks: []string{"carrier"}}},
 	})
@@ -91,6 +92,31 @@ func TestAnEmergencyCallDoesNotWait(t *testing.T) {
 	}
 	if d.request(sipgo.INVITE, "911", "help") {
 		t.Error("its retransmission was kept from the call")
+	}
+}
+
+func TestAnEmergencyCallIsNotShed(t *testing.T) {
+	d := newFullDoor(t, auth.Caller{Tenant: "acme", Extension: "101"})
+	d.Queue = admission.New()
+	var begun []ident.CallID
+	for i, now := 0, d.Now(); i < 10000; i, now = i+1, now.Add(time.Millisecond) { // Ten calls come for each set-up that ends.
+		id := ident.CallID(fmt.Sprint(i))
+		d.Queue.Offer(admission.Call{ID: id, Tenant: "acme", At: now, Admit: func() { begun = append(begun, id) }, Refuse: func() {}}, now)
+		if i%10 == 9 {
+			d.Queue.Responded(begun[i/10], false, now)
+		}
+	}
+	before, shed := d.admitted, 0
+	for i := range 10 {
+		if d.Queue.Sheds(ident.CallID(fmt.Sprint("other", i)), "acme") {
+			shed++
+		}
+	}
+	for i := range 10 {
+		d.request(sipgo.INVITE, "911", fmt.Sprint("help", i))
+	}
+	if shed == 0 || d.admitted != before+10 {
+		t.Errorf("%d other calls were shed, and %d emergency calls admitted", shed, d.admitted-before)
 	}
 }
 

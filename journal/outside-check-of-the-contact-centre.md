@@ -1,13 +1,13 @@
 # An outside check of queues, recordings, rooms and events
 
-A model that had written none of these read their code for about 20 minutes, and tried what it suspected on three processes on loopback, with scripted G.711 phones.
+A model that had written none of these read their code, and tried what it suspected on three processes on loopback, with scripted G.711 phones.
 
-All five finds were where two features meet, and none needed a fault:
-[namesakes](bug-centre-namesake-hears-former-tenant.md), [a pause that ends unasked](bug-centre-pause-ends-unasked.md), [one that cannot be ended](bug-centre-pause-cannot-be-ended.md), [call-backs](bug-centre-callback-ignores-record-setting.md) and [`never` in a room](bug-centre-excluded-phone-recorded-in-room.md).
+All six finds were where two features meet, and none needed a fault:
+namesakes that [listen](bug-centre-namesake-hears-former-tenant.md) or [pick up](bug-centre-namesake-picks-up-call.md), [a pause that ends unasked](bug-centre-pause-ends-unasked.md), [one that cannot be ended](bug-centre-pause-cannot-be-ended.md), [call-backs](bug-centre-callback-ignores-record-setting.md) and [`never` in a room](bug-centre-excluded-phone-recorded-in-room.md).
 
 ## What held
 
-- One run of 70 s had three kills, two freezes and two drains. Each of its 43 queue calls was offered once and had one recording, with nothing from its pause. The report added up, and no agent stayed busy. The most that a recording listed as lost was 861 ms.
+- One run of 70 s had three kills, two freezes and two drains. Each of its 43 queue calls was offered once and had one recording, with nothing from its pause. The report added up, and no agent stayed busy. The most that a recording listed as lost was 861 ms. A second run gave the same, with 923 ms.
 - In that run, 23 placed calls were each ordered twice and rang once. Two followers, one of which kept changing nodes, got the same 748 events with no repeat. The customer heard nothing of a whisper.
 - A recorded queue call was supervised, parked and taken out again. Its recording went on, without the whisper.
 - Another tenant's token was refused a tenant's meetings, callers, reports, agents, events and orders. A read-only token got no PIN and could give no order.
@@ -18,7 +18,7 @@ All five finds were where two features meet, and none needed a fault:
 
 These were read in the code and not tried.
 
-- Pickup and lamps know a tenant by its name alone. A namesake may be able to take a deleted tenant's call that is still ringing, or that rings back from a slot. A caller in a deleted tenant's menu would go on in the namesake's.
+- Lamps know a tenant by its name alone, so a namesake's may show a deleted tenant's calls. A caller in a deleted tenant's menu would go on in the namesake's.
 - An `on_demand` recording is not carried on if an attended transfer's REFER goes on the other call.
 - A repeated transfer order gets 404 once its call has ended, though it was carried out.
 

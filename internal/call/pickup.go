@@ -178,11 +178,12 @@ func (p *pickup) join(own, ringing *step) {
 		return
 	}
 	waiting := ringing.waiting()
-	if !pairing.MayShareCodec(waiting, picker) && !ringing.convert(waiting, picker) {
-		if p.help != "" {
-			own.Emergency, own.Record.To, own.Record.Direction = true, p.help, "outbound"
-		}
-		p.giveUp(own, routing.Incompatible)
+	switch {
+	case ringing.outlives(p.Wanted.Tenant):
+		p.forgo(own, routing.NotFound)
+		return
+	case !pairing.MayShareCodec(waiting, picker) && !ringing.convert(waiting, picker):
+		p.forgo(own, routing.Incompatible)
 		return
 	}
 	own.Legs, own.GaveAway, own.out.Yields = nil, true, true
@@ -202,6 +203,14 @@ func (p *pickup) join(own, ringing *step) {
 		picker.In.Describe(ringing.On(picker)) // They share a codec.
 		picker.In.Accept(ringing.On(picker), false)
 	}
+}
+
+// forgo gives up a call that the picker can never have, so an emergency call that it displaced is made after all.
+func (p *pickup) forgo(own *step, why routing.Failure) {
+	if p.help != "" {
+		own.Emergency, own.Record.To, own.Record.Direction = true, p.help, "outbound"
+	}
+	p.giveUp(own, why)
 }
 
 // waiting returns the leg for which the call rings, or that it has parked.

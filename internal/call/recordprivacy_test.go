@@ -144,3 +144,13 @@ func TestARoomMarksTheSpeechThatMustNotBeRecorded(t *testing.T) {
 		})
 	}
 }
+
+func TestANamesakeCannotPickUpAFormerTenantsCall(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		w.carrier("second").Dial(reception)
+		w.rings(desk)
+		w.replaceTenant(func(*directory.Tenant) {})
+		w.refused(w.phone("101").Dial("*8"), 404, "not_found")
+	})
+}

@@ -121,7 +121,6 @@ func TestAQueuesSettingRecordsItsCallIntoARoom(t *testing.T) {
 	cy.expect(cy.connected)
 	ann.say(ann.dial, ann.uri("600"))
 	answer := agent.rings()
-	ann.hearsMusic()
 	answer()
 	ann.talksWith(agent)
 	agent.say(agent.transfer, agent.uri("800"))

@@ -48,6 +48,7 @@ type anchor struct {
 	browser      *browser           // Nil without WebRTC.
 	quality      packet.Quality
 	order        order
+	opening      stream.Opening
 	ringing      ringing
 	unsureUntil  time.Duration // Its end's packets wait for a witness's answer until then.
 	heard        time.Duration // When the end's last packet came; 0 for never.

@@ -148,6 +148,8 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 			data = a.srtp.out.RTCP(w.sealed[:], data, origin, w.now)
 		}
 		a.heedSender()
+	} else if kind == packet.IsRTP && !a.orders.fax && !a.orders.direct {
+		data = a.opening.RTP(w.sealed[:], data)
 	}
 	if data == nil {
 		return false

@@ -18,6 +18,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/media/music"
 	"stayline/internal/media/packet"
+	"stayline/internal/media/stream"
 )
 
 func newKey() (string, *srtp.Context) {
@@ -136,6 +137,9 @@ func TestMusicReplacesThePeerWithoutSteppingBack(t *testing.T) {
 		c.Music = func(name string) []int16 { return map[string][]int16{"silence": {0}}[name] }
 	})
 	a, b := s.call(x, x)
+	for range stream.OpeningPackets {
+		a.reaches(b)
+	}
 	last := map[uint32]uint16{}
 	for _, name := range []string{"", "silence", "missing"} {
 		a.reaches(b)

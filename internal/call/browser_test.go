@@ -122,3 +122,15 @@ func TestWebRTCIsRefusedBeforeLevelTwo(t *testing.T) {
 		w.refused(w.browser("100").Dial("101"), 488, "incompatible")
 	})
 }
+
+func TestAnHeirLetsABrowsersOwnRequestsComeFirst(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.browser("100"), "101", w.phone("101"))
+		w.crash(gap)
+		w.await("the phone's re-INVITE", func() bool { return b.Reinvites == 1 })
+		w.wait(500 * time.Millisecond)
+		expect(w, "the browser's re-INVITEs at first", a.Reinvites, 0)
+		w.await("the browser's re-INVITE", func() bool { return a.Reinvites == 1 })
+		w.talks(a, b)
+	})
+}

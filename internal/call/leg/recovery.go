@@ -23,6 +23,8 @@ const (
 	ackGrace = 250 * time.Millisecond
 	// yieldTime is how long a carrier's end that still has audio leaves the carrier's turns to those that have none.
 	yieldTime = time.Second
+	// backlogTime lets what a browser sent during an outage arrive. JsSIP hangs up if our re-INVITE crosses its own.
+	backlogTime = time.Second
 )
 
 // Recovery mends a leg after a takeover, a handover, an outage or the move of one of its addresses.
@@ -147,6 +149,8 @@ func (s Recovery) Repair(reinvite bool) {
 			wait = yieldTime
 		}
 		reinvite = true
+	} else if s.Session.Remote.WebRTC != nil && !s.offers().outdated() {
+		wait = backlogTime
 	}
 	if in := s.In; in != nil && (reinvite || in.AckInDoubt) {
 		in.AckInDoubt, in.grace = true, s.Now.Add(ackGrace)

@@ -15,7 +15,11 @@ Up to 200 calls, each with an owner of its own, must hear one mix through a cras
 The ledger only has to make the parties agree on an address. A party first tries to open a meeting, on the condition that no seat is held. Otherwise it joins, on the condition that the meeting's note is the one that it read. Nobody counts, so callers who join at once do not make each other try again.
 A lock is in that note, and so ends with its meeting without any tidying.
 
-A lost fixed address could be replaced by a write to the note, but every party would then have to read it and save. Rendezvous hashing over the view needs neither. The price is that the mix moves back when the address returns, and that servers whose views differ then use two mixers until they agree.
+A lost fixed address could be replaced by a write to the note, but every party would then have to read it and save. Rendezvous hashing over the view needs neither.
+
+At first the mix moved back when the address returned, and servers whose views differed used two mixers until they agreed. The simulation missed it, since it compared the seats' orders and not their mixers, and its meetings were short. With sites 70 ms apart, `TestARoomHasOneMixerWhenItsAddressGoesAndReturns` showed it in 3 of 12 crashes and 3 of 12 drains.
+Nothing fences a substitute that is alive, so moving back would need a handover, and a wait would only make the split rarer. Now a mix never moves back. It notes the revision of the newest address at its start, and an address that becomes reachable later ranks behind all that came before it. The price is that a server which returns gets only new mixes.
+Reading found a second split: the heir of a drained fixed address mixed for servers with an old view, while the others used the substitute. A server now mixes only at an address that it can draw, so such a drain is silent until its write is known.
 
 **A wrong guess.** At first an heir mixed only once it held the address, since that seemed the simplest way to have one mixer. In `small-rooms` a crash cost 104 ms at worst and a freeze 98 ms, but a drain 169 ms: a standby covers the first two, and nothing covered the drain's write.
 The last holder now passes the voices to the heir as it lets go. It has stopped by then, so there is still one mixer.

@@ -15,7 +15,7 @@ import (
 func (s *step) convert(a, b *leg.Leg) bool {
 	if !a.Converted(b) && leg.NeedConversion(s.View, &a.Session, &b.Session) {
 		id := media.NewMixID(string(s.Record.ID), fmt.Sprint(a.ID, b.ID, s.Now.UnixNano()))
-		mix := &media.Mix{ID: id, At: id.Place(s.View, a.Audio.Anchor.Addr())}
+		mix := new(id.Start(s.View, id.Place(s.View, a.Audio.Anchor.Addr())))
 		a.Audio.Conversion, b.Audio.Conversion = mix, mix
 		s.Note(leg.Agreed)
 	}

@@ -19,7 +19,7 @@ func (s *step) supervise(m *order.Message) order.Answer {
 		return order.Answer{Refusal: "the agent cannot be heard in this call"}
 	case watch == nil:
 		id := media.NewMixID(string(s.Record.ID), fmt.Sprint(agent.ID, s.Now.UnixNano()))
-		watch = &supervisor.Watch{Agent: agent.ID, Mix: media.Mix{ID: id, At: agent.Audio.Anchor.Addr()}}
+		watch = &supervisor.Watch{Agent: agent.ID, Mix: id.Start(s.View, agent.Audio.Anchor.Addr())}
 	}
 	changed, refusal := watch.Take(m, s.Now)
 	if refusal != "" {

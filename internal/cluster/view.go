@@ -86,6 +86,8 @@ type Address struct {
 	Giver ident.Incarnation `cbor:"10,keyasint,omitempty"`
 	// Handover says which of the ends' messages the last holder may have missed.
 	Handover Handover `cbor:"11,keyasint,omitzero"`
+	// ReachedRev is the revision since which it has been Reachable, if that is not the last write's.
+	ReachedRev store.Revision `cbor:"150,keyasint,omitzero" level:"2"`
 	// From, in a view from Succession, is the quiet server that the store still shows as the holder; else zero.
 	From ident.Incarnation `cbor:"-"`
 	// FenceRev, with From, is the revision of that server's fence.
@@ -103,6 +105,14 @@ type Handover struct {
 
 // Since returns the revision that made the holder one. It is higher for each later holder.
 func (a Address) Since() store.Revision { return max(a.Rev, a.FenceRev) }
+
+// ReachableSince returns the revision at which a Reachable address was added or last returned.
+func (a Address) ReachableSince() store.Revision {
+	if a.Fixed {
+		return a.Since()
+	}
+	return cmp.Or(a.ReachedRev, a.Rev)
+}
 
 // Key returns the address's key.
 func (a Address) Key() string { return addressPrefix + a.IP.String() }

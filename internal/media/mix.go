@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 )
 
 // Mix gives an end a seat at a mixer. The anchor sends it with each packet, so a mixer is told nothing else and stores nothing:
@@ -21,6 +23,8 @@ type Mix struct {
 	Hears  MixChannels `cbor:"4,keyasint,omitempty"`
 	// Peer has the codecs of a peer that shares none with the end. Only its keys then pass beside the mixer.
 	Peer Codecs `cbor:"5,keyasint,omitzero"`
+	// Since is when the newest of the addresses that were there at the mix's start had become reachable.
+	Since store.Revision `cbor:"6,keyasint,omitzero"`
 }
 
 // MixID names the ends that are mixed together. It is too long for two to meet by chance.
@@ -51,11 +55,35 @@ func (m *Mix) Converts() bool { return m.Peer.Play != NoCodec }
 
 // Address returns where the mixer is. One whose own address is gone, as a lost server's fixed one is, has another that
 // follows from the view alone, so that no call has to be saved before it is heard again.
+// An address that comes or returns ranks behind all that were there, so no view takes a mix from a mixer that still works.
 func (m *Mix) Address(view *cluster.View) netip.Addr {
-	if view.Reachable(m.At) {
+	oldest := m.Since
+	suits := func(ip netip.Addr) bool { return view.Reachable(ip) && view.Addresses[ip].ReachableSince() <= oldest }
+	switch {
+	case suits(m.At):
 		return m.At
+	case view.Rev < m.Since: // The address may have come since.
+		return netip.Addr{}
 	}
-	return m.ID.draw(view, view.Reachable)
+	if all := arrivals(view); len(all) > 0 {
+		oldest = max(oldest, slices.Min(all))
+	}
+	return m.ID.draw(view, suits)
+}
+
+// arrivals has, for each reachable address, the revision since which it is.
+func arrivals(view *cluster.View) (all []store.Revision) {
+	for ip, address := range view.Addresses {
+		if view.Reachable(ip) {
+			all = append(all, address.ReachableSince())
+		}
+	}
+	return all
+}
+
+// Start returns a new mix at an address.
+func (id MixID) Start(view *cluster.View, at netip.Addr) Mix {
+	return Mix{ID: id, At: at, Since: slices.Max(append(arrivals(view), 0))}
 }
 
 // Server returns the one that mixes.

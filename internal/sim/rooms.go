@@ -98,8 +98,11 @@ func (s *stage) forbid(listener, speaker *end) {
 func (s *stage) listenTo(listener, speaker *end) {
 	w, brokenAt := s.world, s.world.now
 	s.keep(listener, speaker, func() bool {
-		to, _ := w.seatOf(listener)
-		from, _ := w.seatOf(speaker)
+		to, one := w.seatOf(listener)
+		from, other := w.seatOf(speaker)
+		if one != nil && other != nil && one != other {
+			w.fail("%v and %v are at two mixers", listener, speaker)
+		}
 		if to != nil && from != nil && (to.Mix.ID != from.Mix.ID || to.Mix.At != from.Mix.At) {
 			s.broken("%v and %v are in two mixes", listener, speaker)
 		}

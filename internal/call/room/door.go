@@ -63,7 +63,8 @@ func (p *Party) takeSeat(w script.World) notes.Condition {
 func (p *Party) open(w script.World) []script.Verb {
 	room := p.room(w)
 	id := media.NewMixID(string(room), string(w.Call), strconv.FormatInt(w.Now.UnixNano(), 10))
-	if p.Stage, p.Meeting = opening, (Meeting{Mix: id, At: id.Place(w.View, w.Line.Anchor)}); !p.Meeting.At.IsValid() {
+	mix := id.Start(w.View, id.Place(w.View, w.Line.Anchor))
+	if p.Stage, p.Meeting = opening, (Meeting{Mix: mix}); !mix.Seated() {
 		return leave(spoken.Failure, routing.Overloaded)
 	}
 	return []script.Verb{script.Commit(room.Put(p.Meeting, room.fewerThan(1), p.takeSeat(w)))}
@@ -72,7 +73,7 @@ func (p *Party) open(w script.World) []script.Verb {
 func (p *Party) join(w script.World, settings directory.Room, page notes.Page) []script.Verb {
 	room := p.room(w)
 	meeting, unchanged := room.Read(page)
-	switch mix := (media.Mix{ID: meeting.Mix, At: meeting.At}); {
+	switch mix := meeting.Mix; {
 	case !mix.Seated(): // Its tenant is being deleted.
 		return leave(spoken.Failure, routing.Unavailable)
 	case meeting.Locked && !p.Moderator:

@@ -2,7 +2,6 @@ package room
 
 import (
 	"fmt"
-	"net/netip"
 	"strings"
 	"time"
 
@@ -23,9 +22,8 @@ func Of(dir notes.Directory, tenant, extension string) Room {
 
 // Meeting lasts for as long as a room has a party. Its note stays until the next one replaces it.
 type Meeting struct {
-	Mix    media.MixID `cbor:"1,keyasint"`
-	At     netip.Addr  `cbor:"2,keyasint"`
-	Locked bool        `cbor:"3,keyasint,omitempty"`
+	Mix    media.Mix `cbor:"1,keyasint"` // It has no channels.
+	Locked bool      `cbor:"3,keyasint,omitempty"`
 }
 
 const moderatorMark = "/moderator"

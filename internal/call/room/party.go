@@ -71,7 +71,8 @@ func (p *Party) seated() bool { return p != nil && p.Stage >= sitting && p.Stage
 // Mix returns the seat of a party, which may be nil.
 func (p *Party) Mix() (mix media.Mix) {
 	if p.seated() {
-		if mix = (media.Mix{ID: p.Meeting.Mix, At: p.Meeting.At, Hears: media.Floor}); !p.Muted {
+		mix = p.Meeting.Mix
+		if mix.Hears = media.Floor; !p.Muted {
 			mix.Speaks = media.Floor
 		}
 	}

@@ -64,7 +64,7 @@ func (s *Supervisor) Mix() media.Mix {
 	if s == nil || !s.Seat.Seated() {
 		return media.Mix{}
 	}
-	mix := media.Mix{ID: s.Seat.ID, At: s.Seat.At, Hears: media.Floor | media.Whisper}
+	mix := media.Mix{ID: s.Seat.ID, At: s.Seat.At, Since: s.Seat.Since, Hears: media.Floor | media.Whisper}
 	if s.Announced == s.Mode {
 		mix.Speaks = channels[s.Mode]
 	}

@@ -137,7 +137,7 @@ func (w *worker) toMixer(e *link.Entry, p *place) (settled bool) {
 		w.servers.Send(heir, e)
 	case !p.held && !p.confirmed && e.ToEpoch <= p.epoch:
 		return w.passOn(e, p)
-	case w.leftBehind(e):
+	case p.foreign, w.leftBehind(e):
 		olderEpoch.Inc()
 	default:
 		t := w.relay.mixers[int(e.Data[0])%len(w.relay.mixers)] // It begins with its mix's id.

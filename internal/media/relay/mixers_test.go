@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
+	"stayline/internal/media/link"
+	"stayline/internal/media/mixer"
 	"stayline/internal/media/music"
 	"stayline/internal/media/packet"
 )
@@ -110,6 +113,23 @@ func TestARoomGoesOnAtWhoeverRelaysItsAddress(t *testing.T) {
 				t.Errorf("the ends have heard %b", tb.ever)
 			}
 		})
+	}
+}
+
+// Servers that know of the drain of a fixed address use a substitute, so its heir must not mix for those that do not know yet.
+func TestAnHeirMixesOnlyAtAnAddressThatItDraws(t *testing.T) {
+	for _, fixed := range []bool{false, true} {
+		s := newSteppedSite(t)
+		giver, heir := s.server(), s.server()
+		s.change(func(v *cluster.View) {
+			v.Addresses[giver.ip] = cluster.Address{IP: giver.ip, Home: "giver", Holder: giver.config.Incarnation, Epoch: 1, Fixed: fixed}
+		})
+		w := newWorker(heir.Relay)
+		w.begin()
+		w.toMixer(&link.Entry{Kind: link.Voice, To: netip.AddrPortFrom(giver.ip, 2), ToEpoch: 2, Data: make([]byte, mixer.HeaderSize)}, w.routes.place(giver.ip))
+		if mixes := heir.mixers[0].isHanded(giver.ip, w.now); mixes == fixed {
+			t.Errorf("fixed: %v, and the heir mixes: %v", fixed, mixes)
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ type place struct {
 	confirmed bool
 	// inherited says that its heir has yet to write itself in, and may still be relaying as a standby, under the epoch before.
 	inherited bool
+	// foreign says that this server cannot draw it, so its mixes have a substitute once it is here.
+	foreign   bool
 	handover  handover
 	witnesses witnesses
 }
@@ -44,7 +46,7 @@ func (r *Relay) publishRoutes() {
 	next.roundTrip, next.permitTime = time.Duration(r.prober.longest.Load()), r.permitTime()
 	for ip, address := range r.view.Addresses {
 		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(r.relayer(address))}
-		p.inherited = address.From != 0
+		p.inherited, p.foreign = address.From != 0, !r.view.Servers[next.self].Draws(address)
 		p.follow(before.place(ip), next, address, now)
 		places[ip] = p
 	}

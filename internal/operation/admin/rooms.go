@@ -13,7 +13,6 @@ import (
 	"stayline/internal/call/room"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
-	"stayline/internal/media"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 )
@@ -57,7 +56,7 @@ func (s roomsAPI) getMeeting(ctx context.Context, in *InTenant) (api.Meeting, er
 	if err != nil || len(seats) == 0 {
 		return shown, err
 	}
-	mix := media.Mix{ID: meeting.Mix, At: meeting.At}
+	mix := meeting.Mix
 	shown.Locked, shown.Mixer = meeting.Locked, mix.Server(s.View()).Name
 	var reads errgroup.Group
 	for i, seat := range seats {

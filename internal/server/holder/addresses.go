@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
 	"stayline/internal/sip/marks"
@@ -137,7 +138,15 @@ func (a *Addresses) Arrived(address cluster.Address) {
 }
 
 func (a *Addresses) rewrite(address cluster.Address) {
-	a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
+	a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{a.put(address)}, Urgent: true})
+}
+
+// put carries over since when the address has been reachable, unless it is not.
+func (a *Addresses) put(address cluster.Address) store.Op {
+	if address.ReachedRev = 0; a.View.Level >= level.Two && !address.Fixed && a.View.Reachable(address.IP) {
+		address.ReachedRev = a.View.Addresses[address.IP].ReachableSince()
+	}
+	return store.Op{Key: address.Key(), Value: codec.Encode(address)}
 }
 
 // inherit writes this server in for a holder that is quiet, and whose fence named no heir that is left.
@@ -181,7 +190,7 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 	}
 	address.Holder, address.Planned = to, planned
 	address.Epoch = max(address.Epoch, a.given[address.IP]) + 1
-	ops := []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}
+	ops := []store.Op{a.put(address)}
 	if planned {
 		ops = append(ops, marks.Depart(a.View, address)...)
 	}

@@ -60,9 +60,12 @@ Most had one cause: more evidence gave a shorter bill. A late BYE withdrew the p
 
 Harsh 21024214 was 1.3 s short, and was never read. It no longer fails, at 68b93fd8 or since. Nor do silent 13012953, 18046692 and 19031923, which may only mean that they play differently.
 
-## What is left
+## A callee that rang through a fault
 
-A callee that rings through a fault is not asked afterwards whether it still rings. If it answers within 8.5 s on UDP, or at any time on a connection, its leg has a doubt back to its 180, though its bill is right. [A copy of the INVITE](../experiments/ring-check/README.md), a second after the fault, settles that.
+Nothing asked it afterwards whether it still rang, so its leg had a doubt back to its first 180 (queue seeds 27, 154 and 329). It is now sent a copy of its INVITE 1.1 s after the fault, three times at most.
+On a connection a 180 may itself have waited, with the 200 behind it, so it clears only a 200 that follows by over 0.5 s. My first version did not ask a phone that had lost its connection, even once it had another, and seed 329 still failed.
+
+## What is left
 
 Each new batch of seeds has found a bill that was shorter than it need be, or outside its doubt: 9 in 117,000 at e888928a, and 2 in 37,000 at b73584ec. All are mended.
 At 410942af, 25,000 usual, 5,000 harsh and 2,500 silent seeds from 31020000 had no bill outside its doubt. Two usual ones state a doubt where the judge sees no fault:

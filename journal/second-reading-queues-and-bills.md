@@ -34,7 +34,7 @@ The verdicts come from reading. No lab scenario was run again, and the lab's net
 | The tests of SRTP's witnesses | They replay five packets more, and the test of the open bug has joined them. |
 | The alert's test of connections, and the count of overheard audio | One has moved to `base/webhook`. The other has a figure of its own, which must be zero. |
 
-## Still too loose
+## Removed
 
-The queue seeds skip a seed whose first failure is a needless doubt on a leg (54d6dad2). The pattern does not ask whether the callee rang through a fault, and it hides the seed's later bills.
+The queue seeds skipped a seed whose first failure was a needless doubt on a leg (54d6dad2). The pattern did not ask whether the callee rang through a fault, and it hid the seed's later bills.
 Of four seeds in 1,200 that it matched, one had [another cause](bug-wrong-bills-in-rare-seeds.md#what-is-left).

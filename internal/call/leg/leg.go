@@ -200,7 +200,7 @@ func (l *Leg) Saved() {
 
 // Deadline is when the leg next needs a step; zero for never.
 func (l *Leg) Deadline() time.Time {
-	return txn.Earliest(l.Reinvite.NotBefore, l.Timer.Due, l.Audio.deadline(), l.Path.Deadline(), l.probeAt, l.Life.Deadline(),
+	return txn.Earliest(l.Reinvite.NotBefore, l.Timer.Due, l.Audio.deadline(), l.Path.Deadline(), l.probeAt, l.ringCheckAt(), l.Life.Deadline(),
 		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline(), l.Replies.Owed.deadline())
 }
 

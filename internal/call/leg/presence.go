@@ -16,6 +16,21 @@ import (
 // Presence sends the probes that package liveness wants, and clears an end that is found to be gone.
 type Presence struct{ Side }
 
+// checkRinging asks a callee whether it still rings after a fault, so that a later answer need not be doubted.
+func (s Presence) checkRinging() {
+	if txn.Due(s.ringCheckAt(), s.Now) {
+		s.Life.RingChecked(s.Now)
+		s.Out.Ask(s.Side)
+	}
+}
+
+func (l *Leg) ringCheckAt() time.Time {
+	if !l.Calling() || l.Out == nil || !l.Out.Proceeding || l.Path.Searching() {
+		return time.Time{}
+	}
+	return l.Life.RingCheckAt()
+}
+
 // settleProbe asks the end whether it is there, when it is out of touch or has given no sign for too long.
 func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)

@@ -48,6 +48,7 @@ func (s Side) SettleSession() {
 	s.Route().settleLeaving()
 	s.offers().settle()
 	s.Presence().settleProbe()
+	s.Presence().checkRinging()
 }
 
 // SettleRequests sends the next of our other requests. An end that has left the call is told so by CANCEL or BYE, as

@@ -77,7 +77,7 @@ func (e *Evidence) allowForDelay() {
 	}
 	for _, l := range append(slices.Clip(e.signal), lapse{Outage: trouble}) {
 		// The gaps between copies double, and the network may lose one more.
-		reaches := a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies)
+		reaches := (a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies)) && !e.ringing.flushed(l.Outage, a)
 		// A holder that had missed nothing took it in another server's lapse.
 		spared := !a.Late && !a.Stream && (l.To.Sub(a.At) > closeEnough || a.At.Sub(l.From) < closeEnough)
 		// A lapse may have been longer than anybody knows, and the callee's audio says that it was.
@@ -95,6 +95,9 @@ func (e *Evidence) Rang(a Arrival) {
 	back := e.Back()
 	if e.rung {
 		raise(&back, a.After.To)
+	}
+	if a.Stream && a.readAtOnce() && !e.Answered() {
+		raise(&e.ringing.streamedAt, a.At)
 	}
 	switch e.rung = true; {
 	case e.Answered() || !a.readAtOnce():

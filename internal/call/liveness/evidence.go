@@ -66,6 +66,7 @@ type Evidence struct {
 	rung   bool      // It has given this owner a provisional response.
 
 	findings finding
+	ringing  ringing
 	signal   lapses // Of its service address.
 	audio    audio
 	bye      bye

@@ -5,10 +5,6 @@ package sim
 import "testing"
 
 // See journal/bug-wrong-bills-in-rare-seeds.md.
-func TestACalleeThatRangThroughAFaultHasNoDoubt(t *testing.T) {
-	replaySeeds(t, DrawQueues, map[string][]uint64{"it answered some seconds after the fault": {27, 154, 383, 693, 908}})
-}
-
 func TestSeedsWithANeedlessDoubt(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{"the judge sees no fault": {31034736, 31041749}})
 	replaySeeds(t, DrawQueues, map[string][]uint64{"a server briefly doubted that it reached the ends": {272}})

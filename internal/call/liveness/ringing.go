@@ -1,0 +1,42 @@
+package liveness
+
+import (
+	"time"
+
+	"stayline/internal/sip/txn"
+)
+
+// ringChecks is how often a callee is asked after one lapse. Some ignore copies of an INVITE.
+const ringChecks = 3
+
+// ringing is what has been done to learn whether a callee still rings after a lapse, in which its 200 may have been lost.
+type ringing struct {
+	askedAt time.Time
+	asked   int // Since the last lapse.
+	// streamedAt rises. A provisional response came on a connection then, though it may have been of any age.
+	streamedAt time.Time
+}
+
+// RingCheckAt returns when a ringing callee is to be sent a copy of its INVITE, or zero for never.
+func (e *Evidence) RingCheckAt() time.Time {
+	back, r := e.Back(), &e.ringing
+	if !back.After(e.RangAt) || r.streamedAt.Sub(back) > strayTime || r.askedAt.After(back) && r.asked >= ringChecks {
+		return time.Time{}
+	}
+	return txn.Latest(back.Add(strayTime+closeEnough), r.askedAt.Add(txn.T1))
+}
+
+// RingChecked notes that it has been.
+func (e *Evidence) RingChecked(now time.Time) {
+	r := &e.ringing
+	if !r.askedAt.After(e.Back()) {
+		r.asked = 0
+	}
+	r.askedAt, r.asked = now, r.asked+1
+}
+
+// flushed reports whether a 200 came too late to have waited in a connection through the outage. What did wait follows
+// the response before it within a round trip. One that comes at once shows nothing: a new holder may have repeated it.
+func (r *ringing) flushed(o Outage, answer *Arrival) bool {
+	return answer.Stream && r.streamedAt.Sub(o.To) > strayTime && answer.At.Sub(r.streamedAt) > txn.T1
+}

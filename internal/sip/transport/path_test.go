@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -39,6 +42,7 @@ type path struct {
 	t         *testing.T
 	device    *os.File
 	losesICMP atomic.Bool
+	flushed   chan struct{}
 
 	mu sync.Mutex
 	// loses has the rule for each phone's packets. down outweighs them.
@@ -62,7 +66,7 @@ func newPath(t *testing.T) *path {
 		own, _ := netlink.RouteGet(nearEnd.AsSlice())
 		return len(own) > 0 && own[0].Type == unix.RTN_LOCAL
 	})
-	p := &path{t: t, device: tun.Fds[0], loses: map[uint16]func(segment) bool{}, captured: map[uint16]map[uint32]byte{}}
+	p := &path{t: t, device: tun.Fds[0], flushed: make(chan struct{}, 1), loses: map[uint16]func(segment) bool{}, captured: map[uint16]map[uint32]byte{}}
 	go p.forward()
 	t.Cleanup(func() {
 		p.setDown(true)
@@ -90,6 +94,9 @@ func (p *path) forward() {
 		if unreachable := protocol == unix.IPPROTO_ICMP || protocol == unix.IPPROTO_ICMPV6 && packet[size] == 1; unreachable && !p.losesICMP.Load() {
 			swapAddresses(packet[size+8:]) // Of the segment that it quotes.
 			p.deliver(packet)
+		}
+		if bytes.HasSuffix(packet, []byte(flushText)) {
+			p.flushed <- struct{}{}
 		}
 		if protocol != unix.IPPROTO_TCP {
 			continue
@@ -139,7 +146,21 @@ func (p *path) passes(s segment) bool {
 	return passes
 }
 
+const flushText = "the path's last packet"
+
+// flush returns once all that has been sent so far is lost or on its way.
+func (p *path) flush() {
+	conn, err := net.Dial("udp", net.JoinHostPort(farEnd.String(), "9"))
+	nettest.Must(p.t, err)
+	_, err = conn.Write([]byte(flushText))
+	nettest.Must(p.t, errors.Join(err, conn.Close()))
+	await(p.t, p.flushed)
+}
+
 func (p *path) setDown(down bool) {
+	if !down {
+		p.flush() // The device may still hold a reset that a crashing holder's kernel sent while the path was down.
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.down = down

@@ -141,9 +141,10 @@ func (a *Addresses) rewrite(address cluster.Address) {
 	a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{a.put(address)}, Urgent: true})
 }
 
-// put carries over since when the address has been reachable, unless it is not.
+// put carries over since when the address has been reachable, if it is so before and after the write.
 func (a *Addresses) put(address cluster.Address) store.Op {
-	if address.ReachedRev = 0; a.View.Level >= level.Two && !address.Fixed && a.View.Reachable(address.IP) {
+	stays := a.View.Reachable(address.IP) && a.View.Servers[address.Holder].Draws(address)
+	if address.ReachedRev = 0; a.View.Level >= level.Two && !address.Fixed && stays {
 		address.ReachedRev = a.View.Addresses[address.IP].ReachableSince()
 	}
 	return store.Op{Key: address.Key(), Value: codec.Encode(address)}

@@ -9,10 +9,10 @@ import (
 )
 
 var (
-	// secrets matches credentials (a digest response lets a password be guessed offline), SDP keys, locations, and digits
+	// secrets matches credentials (a digest response lets a password be guessed offline), SDP keys, locations, push tokens, and digits
 	// that are to be sent after the answer.
 	secrets = regexp.MustCompile(`(?im)^(?:(?:proxy-)?auth(?:orization|entication-info)|x-dtmf[\w-]*|signal|geolocation|p-access-network-info)[ \t]*:[ \t]*(.*(?:\n[ \t].*)*)|inline:([^|\s]+)|` +
-		`^(?:k=|a=ice-pwd:|a=key-mgmt:)(.*)|;postd=([^;@>\s]+)`)
+		`^(?:k=|a=ice-pwd:|a=key-mgmt:)(.*)|;postd=([^;@>\s]+)|;pn-(?:prid|param)=([^;>\s]+)`)
 	contentType = regexp.MustCompile(`(?im)^(?:content-type|c)[ \t]*:(.*(?:\n[ \t].*)*)`)
 	// shownBodies are the kinds that hold no keypad digits. Digits travel in too many others to list.
 	shownBodies = []string{"application/sdp", "message/sipfrag", "application/simple-message-summary", "application/dialog-info+xml"}

@@ -53,3 +53,10 @@ func TestACarriersProofOfThePasswordIsHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestAMobilesPushTokenIsHidden(t *testing.T) {
+	data := []byte("REGISTER sip:a SIP/2.0\r\nContact: <sip:1@b;pn-param=HUSH;pn-provider=kept;PN-PRID=HUSH:HUSH>\r\n\r\n")
+	if mask(data); strings.Contains(string(data), "HUSH") || !strings.Contains(string(data), "kept") {
+		t.Errorf("%q", data)
+	}
+}

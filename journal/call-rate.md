@@ -153,3 +153,9 @@ With the ledger and a provider's traffic, in three runs of 2 s at each rate on a
 
 **The aims of 1 ms, and of a rate that grows up to 8 cores, are missed.** Four times the cores give twice the rate, because about half of the loop's work is still serial:
 carrying out effects, opening anchors, tracing what is sent, and building the ledger's commands. No single part of a call's cost is large. Encoding the call for its saves is about 5%, and so is parsing.
+
+## Beside the tuned rival
+
+The benchmark's phones now read SIP by themselves, and the rival runs as it is fastest: a server on each core, with the tenants dealt evenly. [The figures](../docs/performance.md#calls-a-second-beside-the-tuned-rival) put us at a fifth to a quarter of it at a p99 of 100 ms, and at up to a half at 500.
+The new parsers, the encoder, the ring's filter and the pacing together save about 10% of a call's CPU at equal rates against fcf2955, with the standbys and the new features paid for.
+At 500 calls a second the three nodes already use 3 of their 6 cores, so much of the cost is for each wake-up and not for each call.

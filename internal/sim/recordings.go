@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -164,18 +165,41 @@ func (w *world) judgeRecordings() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(w.sounds.talks)) {
 		t := w.sounds.talks[id]
-		resumedAt := t.confirmedAt[1]
-		if resumedAt == 0 {
-			resumedAt = math.MaxInt64
-		}
+		pauses := w.pausesOf(id)
 		missed := slices.DeleteFunc(slices.Clone(t.heardAt), func(at time.Duration) bool {
-			return t.orderedAt[0] != 0 && at >= t.orderedAt[0] && at <= resumedAt || len(t.made) > 0 && t.made[0].hasNear(at)
+			return slices.ContainsFunc(pauses, func(p span) bool { return p.from <= at && at <= p.to }) || len(t.made) > 0 && t.made[0].hasNear(at)
 		})
 		allowed := time.Duration(len(w.faults.times))*time.Second + t.unstored + listenEvery
 		if len(t.made) > 1 || len(t.made) == 0 && len(missed) > 0 || time.Duration(len(missed))*listenEvery > allowed {
 			w.fail("call %s has %d recordings, without what was said at %v", id, len(t.made), missed)
 		}
 	}
+}
+
+// pausesOf returns when a call may have been paused: by its own order, or by one that an attended transfer brought in.
+func (w *world) pausesOf(id ident.CallID) (pauses []span) {
+	t := w.sounds.talks[id]
+	if t == nil {
+		return nil
+	}
+	const never = time.Duration(math.MaxInt64)
+	resumed := cmp.Or(t.confirmedAt[1], never)
+	if t.orderedAt[0] != 0 {
+		pauses = append(pauses, span{t.orderedAt[0], resumed})
+	}
+	for _, record := range w.judge.records {
+		for _, transfer := range record.Transfers {
+			joined := transfer.At.Sub(epoch)
+			switch {
+			case record.ID != id || !slices.ContainsFunc(w.pausesOf(transfer.Consultation), func(p span) bool { return p.from <= joined && joined <= p.to }):
+			case t.orderedAt[1] > joined:
+				pauses = append(pauses, span{joined, resumed})
+			default:
+				pauses = append(pauses, span{joined, never})
+			}
+		}
+	}
+	return pauses
 }
 
 func (m madeRecording) hasNear(at time.Duration) bool {

@@ -102,7 +102,18 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 			t.Error("it has sound from the pause")
 		}
 	}
-	for _, reason := range []string{"lost", "pause"} {
+	// A fault may cost less than the 100 ms from which a gap is listed. The caller never stops its tone, so its channel shows that.
+	reasons, hole, longest := []string{"pause"}, 0, 0
+	for _, frame := range frames[0][frameAt(talks[0][0]):frameAt(pausedAt)] {
+		if hole++; loud(frame) {
+			hole = 0
+		}
+		longest = max(longest, hole)
+	}
+	if t.Logf("the longest hole has %d frames", longest); longest > 5 {
+		reasons = append(reasons, "lost")
+	}
+	for _, reason := range reasons {
 		if !slices.ContainsFunc(made.Gaps, func(gap recording.ListedGap) bool { return gap.Reason == reason }) {
 			t.Errorf("it lists no gap for %q", reason)
 		}

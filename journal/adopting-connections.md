@@ -32,7 +32,7 @@ response. The heir passes the list on again, which calls take for retransmission
 first REGISTER, would also drop the answers to a phone's TCP keep-alives, and the phone would give up. So the socket carries the low 16 bits of its marked offset in its
 priority, and the gate passes a bare ACK only for that offset. nftables cannot compare two registers; a set of 511 equal pairs does it, a byte at a time.
 
-One gap remained, and [is now closed](bug-phones-write-acknowledges-unmarked-bytes.md). A write carries the kernel's newest ACK, which may cover bytes that came after the write's mark was made. Their own mark follows within 5 ms. If the
+One gap remained, and [is now closed](bugs/phones-write-acknowledges-unmarked-bytes.md). A write carries the kernel's newest ACK, which may cover bytes that came after the write's mark was made. Their own mark follows within 5 ms. If the
 server dies in between, those bytes are lost. The heir sees that the phone is ahead and never repeats them, and resets the connection. Skipping them would lose a request in silence.
 
 **Resets.** Three things would reset a phone around a crash: the kernel closing a killed process's sockets, a segment that meets no socket, and the heir's listener.

@@ -167,7 +167,7 @@ The last change to the product is in 5480afc. Its runs went six at a time on 24 
 
 On 3b3ab1a seven of the eight were clean as they ran, and the eighth once its check was mended. **On 5480afc five of the six were clean.**
 In the sixth, a call's owner was lost within 150 ms of the answer, before it had saved the caller's ACK. The heir first heard from the caller 2.35 s after the answer, and dated the answer 250 ms before that.
-This is one of the [known errors](../docs/call-records.md#known-errors) of a bill, and the check did not excuse it. The carrier's leg was billed in full.
+This is one of the [known errors](../docs/reference/call-records.md#known-errors) of a bill, and the check did not excuse it. The carrier's leg was billed in full.
 
 The worst silence on 5480afc was 2.8 s, in seed 314, when a server could not reach its phones. In a cascade it was 1.2 s, in seed 401. A59 is open.
 

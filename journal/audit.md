@@ -109,7 +109,7 @@ The first three rows and the last three are the audit's own. The others were rea
 | SDP | RFC 3264 §8; RFC 3605's grammar, in quotation; ten descriptions fed to the parser | Payload number 46 as Opus and as Speex counted as one codec: fixed. After a transfer a dynamic number can change its meaning (§8.3.2), and the address in `a=rtcp` is ignored: both left, and in the docs. |
 | Store | etcd v3.7.4's server, raft v3.7.0 | Six, fixed: a campaign during the first replay broke a member; a removed member closed its database under running requests; a failure under the members' lock hung the supervisor; a leader without a majority claims to lead for 1 to 2 s; a joiner waited 7 s for a silent member; each lease's revocation forces a sync. Left: a range with a limit is walked to its end, and an election restarts leases' timers. |
 | Archive | modernc.org/sqlite v1.64.0 | None |
-| Calls | RFC 3261 §8.2.2.2, §9, §12 to §15, §17.1.1.3 | Five, fixed: no 180 each minute; `Expires` ignored; a refused re-INVITE changed the target; a fixed `Retry-After`; two forks' BYEs with one branch. [The rest](../docs/calls.md#where-stayline-bends-the-rfcs) are listed. |
+| Calls | RFC 3261 §8.2.2.2, §9, §12 to §15, §17.1.1.3 | Five, fixed: no 180 each minute; `Expires` ignored; a refused re-INVITE changed the target; a fixed `Retry-After`; two forks' BYEs with one branch. [The rest](../docs/reference/calls.md#where-stayline-bends-the-rfcs) are listed. |
 | Registrar, transports | Quotations of RFC 3261 §10.3 and RFC 5961 §4.2; reSIProcate's `ServerRegistration.cxx` | Left: the 200 lists only the request's contacts and has no Date; RFC 5626's 439 is never sent |
 | SRTP | RFC 3711 §3.2.3 to §3.4, §4.1.1, B.3 | 65 forged packets with new SSRCs reset SRTCP's replay list: fixed. An heir accepted one replay of an earlier packet (§3.3.2), which was worse than it looked (A53). |
 | Transfers, new dialogs, session timers | RFC 3515 §2.4; RFC 3891 §3 to §6; RFC 4028 §7, §9, §10 | A47. Left: `Supported: timer` is only in INVITEs, a caller without it can get 422, and SUBSCRIBE gets 405, not 403. |
@@ -166,10 +166,10 @@ The first three rows and the last three are the audit's own. The others were rea
 | A44 | A call of 4.5 s was billed 16 ms, with fixed addresses | Its BYE's second copy reached a server that had just restarted. It was taken for a late copy, and the last report dated the end, though the anchor had lived and heard more. | Fixed: the anchor is asked before an end in doubt is dated |
 | A45 | **P1**: 18 ends heard nothing for 5.0 to 5.5 s, until the fault was undone | A restarted server was cut off from the phones while it held no address. Two addresses then went home to it, and it never noticed. It had nobody to probe who had ever answered. | Fixed: until a server has had an answer, every silence counts |
 | A46 | A phone rang 6 s after its password was replaced; 18 cases in three runs | Each new holder of its address began the 5 s sweep afresh | Fixed: a look-up passes over such bindings at once |
-| A47 | A refused session refresh was next tried after the session's end. `Min-SE` was forgotten, a 422 failed a first INVITE, `Replaces` had no `Referred-By`, and a REFER with two targets or another method was carried out. | By reading | Fixed. `early-only` is ignored, and [listed](../docs/calls.md#where-stayline-bends-the-rfcs). |
+| A47 | A refused session refresh was next tried after the session's end. `Min-SE` was forgotten, a 422 failed a first INVITE, `Replaces` had no `Referred-By`, and a REFER with two targets or another method was carried out. | By reading | Fixed. `early-only` is ignored, and [listed](../docs/reference/calls.md#where-stayline-bends-the-rfcs). |
 | A48 | An end that misses the first 5 s of an SRTP stream could be deaf for good | By reading: a stream could start 256 packets before its wrap | Fixed: it starts below 2^15 |
 | A49 | **P1**: with fixed addresses, 19 calls of phones with two flows were silent for good, and 6 ends never cleared, in one run | The spare flows were noted once. If the other server was rejoining then, or both were lost later, the call fell back on an address that the NAT does not admit, and never looked again. | Fixed: that address is a guess, and the phone is looked up until it answers |
-| A50 | Calls answered within 250 ms before an outage were billed from its end: 16.9 s as 7.0 s | A fix for a 200 that never left. An heir has no saved ACK either way. | Left by design, and [documented](../docs/call-records.md#known-errors): the time is an outage without audio, and the alternative bills calls that never began |
+| A50 | Calls answered within 250 ms before an outage were billed from its end: 16.9 s as 7.0 s | A fix for a 200 that never left. An heir has no saved ACK either way. | Left by design, and [documented](../docs/reference/call-records.md#known-errors): the time is an outage without audio, and the alternative bills calls that never began |
 | A51 | A call of 22.3 s was billed 19.3 s | Its server was killed just after it had handed the call over, and the end's BYE went to it. The call was dated from its last saved sign. | Fixed in two steps; a run between them billed 4.6 s as 2.9 s |
 | A52 | A node that started with its clock an hour wrong billed the hour, and could expire records early | By reading, outside the audit | Fixed: [one time](one-time.md) |
 | A53 | One replayed SRTP packet at an heir could mute a phone for good | Found outside the audit: it moved the rollover counter back | Fixed: nothing up to the stored position is accepted |

@@ -11,7 +11,7 @@ decided whether a BYE's arrival could be believed. The simulation's judge had gr
 
 ## The rule
 
-An end is billed from the first sign that it had the answer until the last moment at which it is known to have been in the call. [The manual](../docs/call-records.md#the-billed-length) has it in full.
+An end is billed from the first sign that it had the answer until the last moment at which it is known to have been in the call. [The manual](../docs/reference/call-records.md#the-billed-length) has it in full.
 Two things made it possible to drop the cases.
 
 **Proof and presumption are kept apart.** The old code had one time, and raised it both for a packet and for "no BYE had come when the fault began". A presumption that later proved wrong had
@@ -66,7 +66,7 @@ In the lab, a machine loss under 150 calls, with ends that suppress silence, ign
 
 ## Still open
 
-This is the list as it stood at e95ccf3. [Two](bug-bills-after-two-faults.md) [later](bug-bills-in-a-run-of-faults.md) entries tell what became of it.
+This is the list as it stood at e95ccf3. [Two](bugs/bills-after-two-faults.md) [later](bugs/bills-in-a-run-of-faults.md) entries tell what became of it.
 
 At e95ccf3, 6 of 200,000 usual seeds from 7000000 fail, and 3 of 40,000 harsh ones. No fix had seen them, and none is traced.
 Five usual ones are billed 1.0 to 3.5 s too long (7026235, 7027426, 7037808, 7088144, 7150917), and in 7118416 audio reaches an end that was told that it would not.
@@ -161,7 +161,7 @@ The simulation, with `-first 800000 -seeds 40000`, which adds 8,000 harsh seeds.
 | Bills over 1 s too long, of 247,000 | 1,343, by up to 42.2 s | 2, by 1.5 s |
 | Bills over 1 s shorter than could be known | 165, by up to 40.1 s | 2, by 1.02 s |
 
-The model gained allowances on the way, each for a case in the [known errors](../docs/call-records.md#known-errors): a lost BYE or ACK, and an end that leaves between two faults.
+The model gained allowances on the way, each for a case in the [known errors](../docs/reference/call-records.md#known-errors): a lost BYE or ACK, and an end that leaves between two faults.
 
 Real processes, one run each unless two figures are given:
 

@@ -66,4 +66,4 @@ I kept the second right, since it is by far the commoner.
 In 3,000 harsh seeds from 4100000, under the same judge, fcf2955 had 1,011 of 14,535 bills off by over 1 s, and cfc1582c had 1,030 of 14,451, each within its doubt. 1,385 had a doubt.
 An earlier 800 gave 261 of 3,888 and 316 of 3,942. The two builds play a seed differently, so only the totals compare. In 800 silent seeds the figures were 602 of 2,292 and 533 of 2,301.
 
-The package grew from 1,144 lines to 1,835, with the doubt, the pulse and the stored form. [A few seeds still failed](bug-wrong-bills-in-rare-seeds.md), and the pulse has [since been replaced](stalled-connections.md).
+The package grew from 1,144 lines to 1,835, with the doubt, the pulse and the stored form. [A few seeds still failed](bugs/wrong-bills-in-rare-seeds.md), and the pulse has [since been replaced](stalled-connections.md).

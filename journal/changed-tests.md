@@ -31,7 +31,7 @@ Another model, which had made none of these changes, read their differences and 
 | The simulation's judge wanted each answered caller's own record to be answered | A pickup's own record has no legs, so its leg must be in exactly one other record, where its bill is checked as any other's. | As strict |
 | The digest test called `auth.Answer`; the CSV test took `from_name` for the last column | The same example runs through `auth.Challenges` beside two more. The column is named by its place. | As strict |
 | The simulation blamed the cluster for a callee that timed out when a slow save ran into an outage of 30 s, or when the 200 to a caller with a late offer was lost just before one | Both are excused, since nothing may be acknowledged before it is saved. A story requires that both ends are then cleared and nothing is billed. A caller's start is excused less: only until a surviving anchor first heard it. | **Slightly weaker**, and right for the time-outs. Stricter for the start. |
-| A simulated consultation call was held to the arrival of our BYE, and no allowance was made for an address that had just moved or for an end that had just muted | It ends with its transfer, as the transferor's other leg always did. The two allowances follow from the billing rule, and are listed in docs/proofs.md. | **Weaker**. See the allowances below. |
+| A simulated consultation call was held to the arrival of our BYE, and no allowance was made for an address that had just moved or for an end that had just muted | It ends with its transfer, as the transferor's other leg always did. The two allowances follow from the billing rule, and are listed in docs/internals/proofs.md. | **Weaker**. See the allowances below. |
 | `TestRenumbersPayloadTypes` | Removed with `Spec.Renumber`, which nothing set. | Right |
 | `TestMarksSkipNoHolder` and `TestMarksOfAnEarlierHolderAreNotUsed` wanted marks refused after any holder in between | The rule has changed: a holder gets nothing confirmed until the store has its own entry. The new tests want that, that the earlier marks are used if it died before, and that they are never used after it has had one mark confirmed. | As strict: marks are still refused after a holder that has sent. |
 | The simulation's seeds drew the default lease, among others | They draw 160 ms in its place. | **Weaker**: no seed ran at the shipped 30 ms. `TestSeedsAtTheDefaultLease` now does, and 2,000 seeds passed. |
@@ -51,9 +51,9 @@ Another model, which had made none of these changes, read their differences and 
 
 ### The allowances for bills
 
-[A later entry](bug-sim-excuses.md) lists those that are left, each with its proof.
+[A later entry](bugs/sim-excuses.md) lists those that are left, each with its proof.
 
-Each was held against [the rule](../docs/call-records.md#the-billed-length). Five were also taken out, alone and together, to see whether any seed needs them.
+Each was held against [the rule](../docs/reference/call-records.md#the-billed-length). Five were also taken out, alone and together, to see whether any seed needs them.
 
 | A bill may | Follows from the rule? |
 |---|---|
@@ -86,7 +86,7 @@ neither, so it is stricter than the manual, and a new seed may fail on one.
 | Store: a waiting member's reason may change for a moment; two pollers, not eight | A member must now not vote at any moment of the second, and a poll must never read the database, which are stricter. |
 | Store: `TestALearnersStaleLeaderDoesNotHoldUpARestart` wipes a learner that was promoted between two looks, and starts it again | As strict. Only the set-up is repeated, before the fault. |
 | Simulation: a call whose ACK was lost, or not saved before a fault, may be billed from the next ACK | A **new excuse**, for A50 |
-| Simulation: a bill may be 0.5 s long for a lost BYE, or last until a second fault that comes within 2 s; an outage excuses too little for 4.5 s after it | **New excuses**, added as seeds failed. The first two are [documented](../docs/call-records.md#known-errors), and all are narrower than those that they follow. |
+| Simulation: a bill may be 0.5 s long for a lost BYE, or last until a second fault that comes within 2 s; an outage excuses too little for 4.5 s after it | **New excuses**, added as seeds failed. The first two are [documented](../docs/reference/call-records.md#known-errors), and all are narrower than those that they follow. |
 | Simulation: an end has 9 s to be cleared where packets are lost, and a BYE that died unsaved with its server counts as not heard | **Weaker** than the 5 s that had just come in, and right: our own BYE backs off to 4 s. |
 | Simulation: a leg that leaves in trouble after its call's end may be billed to that end; a message counts as struck by a fault for one round trip more | **Slightly weaker**, each after a seed had failed. The second is right, since the message has to arrive first. |
 | Calls: the tests' world gives no anchor on an address that is leaving | Stricter, and as a server does |
@@ -130,7 +130,7 @@ The lab's phone waits 15 s for a transfer. In a cut-down `outage-at-peak`, seed 
 The judge ended each call when that phone hung up, and called bills of 62.3 and 28.4 s too long. The carriers' own dialogs had lasted 62.3 and 28.4 s.
 So the bill of such a call may now run until its last answered end left. That needs a NOTIFY for the transfer, and two new doctored runs show that a longer bill, or one without the NOTIFY, still fails.
 
-That made the judge weaker, and it was taken out again. [The system was wrong](bug-bill-includes-failed-ring-back.md). The test that required the longer bill to pass is now a doctored run that must fail.
+That made the judge weaker, and it was taken out again. [The system was wrong](bugs/bill-includes-failed-ring-back.md). The test that required the longer bill to pass is now a doctored run that must fail.
 
 ## The simulation dropped what a server had read before it released the address
 

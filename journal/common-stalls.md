@@ -2,7 +2,7 @@
 
 ## Problem
 
-On a host that withheld its cores, [healthy servers were fenced and saved calls lost](bug-drain-on-crowded-cores.md). It could not be had at will until the
+On a host that withheld its cores, [healthy servers were fenced and saved calls lost](bugs/drain-on-crowded-cores.md). It could not be had at will until the
 endpoints got a core of their own and the nodes were starved in bursts: `test/repro/gray-common-stalls-fence-healthy-servers`.
 
 No burst is longer than 4.5 s, and no listener hangs up before 6, so waiting would have lost nothing. The takeovers made the silences of 10 to 14 s.

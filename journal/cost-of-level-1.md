@@ -34,6 +34,6 @@ The same scenario, cut to 58 s, ran with each lab and each build of the nodes in
 | New | With [the node's own collections](collector-in-a-takeover.md), and witnesses | 106, 133 | 0, 0 | 2.47, 2.45 |
 
 **The worst silence was the collector's**, in both builds. fcf2955 alone spans 104 to 216 ms, by whether a collection catches an heir's audio. So three runs of each cannot show that level 1 made it worse, though its runs do lie higher.
-The lab's changes cost nothing that shows. All of level 1's steady work costs the servers about 2%, so its parts were not timed alone. The later build takes 1.5% more, of which the notes to [witnesses](bug-srtp-replay-of-a-talking-end.md) are probably most.
+The lab's changes cost nothing that shows. All of level 1's steady work costs the servers about 2%, so its parts were not timed alone. The later build takes 1.5% more, of which the notes to [witnesses](bugs/srtp-replay-of-a-talking-end.md) are probably most.
 
 The worst gap in the drain was 59 ms twice with fcf2955, 108 and 84 with 80de31e, and 70 and 76 with the last build.

@@ -46,7 +46,7 @@ The last column has only calls between phones, which may be in different sites, 
 |---|---|
 | Send once a near backup has the mark | A site's loss would reset each connection that was written to in its last round trip, and those are the ones in calls. |
 | Do not challenge an INVITE on the connection that registered | It saves a round trip to the phone as well. But behind a proxy or a PBX many users share one connection, and one could call as another. |
-| Let an heir make the same challenge again, so that it needs no mark | Its segment acknowledges the INVITE, which the phone would then not repeat, and [the gate may not change that field](bug-phones-write-acknowledges-unmarked-bytes.md). |
+| Let an heir make the same challenge again, so that it needs no mark | Its segment acknowledges the INVITE, which the phone would then not repeat, and [the gate may not change that field](bugs/phones-write-acknowledges-unmarked-bytes.md). |
 | Mark the callee's INVITE while its call is being stored | An heir must send what a mark has, and would ring for a call that the store had refused. |
 | Keep the far marks at the tie-breaker | It saves only what that is nearer, and puts every mark on one small machine. |
 
@@ -92,4 +92,4 @@ From level 2 the roster does not depend on the address. An address leaves its ho
 | No condition, and rely on the order of one session's writes | The roster is submitted from another goroutine, which could come after the address had been given away. |
 | Go on with the last holder's backups, and write nothing | One that cannot be reached could later offer older marks. Only the store can strike it out. |
 
-Before that, one phone still reconnected in two of twelve runs, 17 to 20 s after the loss. No server logged a reset. We guessed at a request without a response for 10 s, and built a 100 Trying after 3.5 s (RFC 4320). One phone then reconnected in two of six runs, about 1 s after the disks had recovered. So that was not kept then. [It was right](bug-slow-disks-reconnect-a-bystander.md).
+Before that, one phone still reconnected in two of twelve runs, 17 to 20 s after the loss. No server logged a reset. We guessed at a request without a response for 10 s, and built a 100 Trying after 3.5 s (RFC 4320). One phone then reconnected in two of six runs, about 1 s after the disks had recovered. So that was not kept then. [It was right](bugs/slow-disks-reconnect-a-bystander.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With sites 70 ms apart, a drain left gaps of 166 to 288 ms against a target of 100, and `far-sites` once had [stale audio](bug-far-sites-stale-audio.md).
+With sites 70 ms apart, a drain left gaps of 166 to 288 ms against a target of 100, and `far-sites` once had [stale audio](bugs/far-sites-stale-audio.md).
 
 The [overlap](audio-hop.md#an-overlap-that-ends-with-the-first-order) offered each packet to the heir, which handed back what it had no order for. That is a round trip at each of a packet's two anchors, and one more crossing between them.
 The lab's gaps showed it: 92, 126 and 166 ms without a lost packet are 20 ms and two, three and four crossings.

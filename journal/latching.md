@@ -39,7 +39,7 @@ No phone sends long before its call connects, so an early packet gives the sweep
 hence the 300 ms. When that answer is lost and repeated, the phone itself is early; it is streaming by then, so it keeps the latch and loses nothing. All but the last row were weighed on paper.
 
 What remains cannot be closed without a key: two hosts behind one address, who both know the port at the same moment, look alike. A sweep must now be slow enough to miss the ringing and lucky enough
-to hit the moment of the answer, or send a stream to every port. [The manual](../docs/audio.md#whose-packets-an-anchor-takes) has the odds, which are calculated and not measured.
+to hit the moment of the answer, or send a stream to every port. [The manual](../docs/internals/audio.md#whose-packets-an-anchor-takes) has the odds, which are calculated and not measured.
 
 One more rule was weighed: send to nobody when two steady streams contend with equal claims. That turns listening into denial. But a leftover stream, or early media from two ports of one carrier,
 looks the same, and would then silence an honest call. It was not built.

@@ -18,6 +18,6 @@ A server that dies just before it sends a 202 leaves the same state as one that 
 
 **What is left.** A phone that accepts a NOTIFY for a REFER that it has given up, or that asked for none, still has its transfer made.
 
-**A second reading** left real phones' REFERs unanswered over UDP, and sent a NOTIFY 42 s later. baresip gave 481, as the lab's phone does. linphone gave 200, as the lab's phone did before. So the lab's phone is now kinder than linphone, the fix does not reach linphone, and that was [a bug](bug-late-transfer-of-a-lenient-phone.md).
+**A second reading** left real phones' REFERs unanswered over UDP, and sent a NOTIFY 42 s later. baresip gave 481, as the lab's phone does. linphone gave 200, as the lab's phone did before. So the lab's phone is now kinder than linphone, the fix does not reach linphone, and that was [a bug](bugs/late-transfer-of-a-lenient-phone.md).
 
 **Since then** a transfer fails whatever the phone answers after 32 s, and the lab's phone accepts any NOTIFY again. That bug's entry has the reasons and the tests.

@@ -2,14 +2,14 @@
 
 | Lead | What was tried | Result |
 |---|---|---|
-| Each fault restarts the 32 s of a vanished end. | A story with a fault every 15 s | [A bug, fixed](bug-faults-keep-a-vanished-end.md) |
-| `silent_ms` misses a cut uplink under a held or muted call. | A story with a cut of 12 s | [A bug, fixed](bug-silence-misses-a-cut-under-a-held-call.md) |
-| A REFER is carried out 33 s late after a stall in which the leases hold. | Reading `withdrawLateTransfer` and its stories | [Fixed earlier](bug-history-old-refer-carried-out.md) |
-| What a server knew of an outage is lost when it is fenced, and its heartbeat holds only one time. | Tracing the seeds that failed | A bug, [fixed](bug-bills-after-two-faults.md) in [two steps](bug-bills-in-a-run-of-faults.md) |
-| Digits ahead of a BYE delay it with no total limit. | A carrier that takes a second for each of ten | [A bug, fixed](bug-digits-delay-a-bye.md) |
-| A BYE over TCP is billed 1.7 s late after a stall. | A firewall that drops the ends' TCP for 1.4 s | [A bug, fixed](bug-history-stalled-connection-bills-late-bye.md) for ends that talk |
-| A muted end that vanishes is billed too long. | 320 stories: UDP and TCP, four times of muting and of vanishing, and then a BYE, a crash, a drain, an outage or nothing | [A bug, fixed](bug-denied-call-billed-to-a-fault.md). Where the fault also takes its connection, it is [the open one](bug-vanished-end-on-a-connection-billed-to-a-fault.md). |
-| A carrier on TCP was billed 3.3 s short after an outage. | 24 calls on real nodes around an outage of 8 s. The carrier talked or held, and sent its BYE on our connection or its own. | All that talked, and all that hung up 1 s or more after the store's members thawed, were within 0.2 s. The four that held and hung up sooner were billed to the outage's start, which is [a known error](../docs/call-records.md#known-errors). |
+| Each fault restarts the 32 s of a vanished end. | A story with a fault every 15 s | [A bug, fixed](bugs/faults-keep-a-vanished-end.md) |
+| `silent_ms` misses a cut uplink under a held or muted call. | A story with a cut of 12 s | [A bug, fixed](bugs/silence-misses-a-cut-under-a-held-call.md) |
+| A REFER is carried out 33 s late after a stall in which the leases hold. | Reading `withdrawLateTransfer` and its stories | [Fixed earlier](bugs/history-old-refer-carried-out.md) |
+| What a server knew of an outage is lost when it is fenced, and its heartbeat holds only one time. | Tracing the seeds that failed | A bug, [fixed](bugs/bills-after-two-faults.md) in [two steps](bugs/bills-in-a-run-of-faults.md) |
+| Digits ahead of a BYE delay it with no total limit. | A carrier that takes a second for each of ten | [A bug, fixed](bugs/digits-delay-a-bye.md) |
+| A BYE over TCP is billed 1.7 s late after a stall. | A firewall that drops the ends' TCP for 1.4 s | [A bug, fixed](bugs/history-stalled-connection-bills-late-bye.md) for ends that talk |
+| A muted end that vanishes is billed too long. | 320 stories: UDP and TCP, four times of muting and of vanishing, and then a BYE, a crash, a drain, an outage or nothing | [A bug, fixed](bugs/denied-call-billed-to-a-fault.md). Where the fault also takes its connection, it is [the open one](bugs/vanished-end-on-a-connection-billed-to-a-fault.md). |
+| A carrier on TCP was billed 3.3 s short after an outage. | 24 calls on real nodes around an outage of 8 s. The carrier talked or held, and sent its BYE on our connection or its own. | All that talked, and all that hung up 1 s or more after the store's members thawed, were within 0.2 s. The four that held and hung up sooner were billed to the outage's start, which is [a known error](../docs/reference/call-records.md#known-errors). |
 
 ## Seen once in a checked record, and not traced
 

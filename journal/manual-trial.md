@@ -17,7 +17,7 @@ There was no systemd, so the nodes ran as root with `--no-start`, `--config` and
 
 ## The takeover, as the page explains it
 
-The account from `/v1/takeovers` could be read with [the page](../docs/takeover.md) alone. The members had heard nothing for 104 ms when they reported the server. The fence came 11 ms later, and the server was quiet
+The account from `/v1/takeovers` could be read with [the page](../docs/internals/takeover.md) alone. The members had heard nothing for 104 ms when they reported the server. The fence came 11 ms later, and the server was quiet
 and the audio reopened 8 ms after that. The claim followed 53 ms later. So the silence was about 123 ms and the spacing of packets. The lease had probably grown under the load; the account does not say.
 
 ## Stumbles

@@ -8,13 +8,13 @@ with a disk from just before it. A and B hold the same bytes in both, so they do
 **N11. Leaving format 1 stops the cluster.** The brief does not promise an upgrade without a stop. Its "planned drain leaves a gap under 200 ms" is about one server. The two builds refuse to mix, and nothing is lost. From format 2 on, upgrades roll.
 
 **N23. Webhooks can come twice.** No fix is possible. A sender that gets no answer cannot tell a lost request from a lost answer, and so must risk either a repeat or a loss. The store has "exactly one call record", and each copy carries its id.
-Repeats are now fewer, [after a failure in a batch](bug-records-rate-limited-webhook-starved.md) and [in a resending](bug-records-receivers-get-null-and-repeats.md).
+Repeats are now fewer, [after a failure in a batch](bugs/records-rate-limited-webhook-starved.md) and [in a resending](bugs/records-receivers-get-null-and-repeats.md).
 **Waiting records refuse new calls** because memory is finite: past some limit a call either is refused or goes without its record, and the brief allows only the first.
 
 **N27. Only one disk may be old, and a force or a sole founder loses data.** A write is on two of three disks when it is confirmed. If both go back, or are lost, no copy is left, and the brief confirms a write once "a store majority has acknowledged" it.
-A force is for just that case. A sole founder with an empty or old data disk [no longer loses anything](bug-store-old-sole-disk-serves.md). One whose whole machine goes back [is an open bug](bug-store-sole-founder-goes-back-whole.md), with the proof that no rule can tell it.
+A force is for just that case. A sole founder with an empty or old data disk [no longer loses anything](bugs/store-old-sole-disk-serves.md). One whose whole machine goes back [is an open bug](bugs/store-sole-founder-goes-back-whole.md), with the proof that no rule can tell it.
 
-**K4. Emergency calls and limits.** Mended for full queues and a full ledger. They wait while the store cannot write, which the brief requires: [both are here](bug-emergency-call-needs-the-store.md).
+**K4. Emergency calls and limits.** Mended for full queues and a full ledger. They wait while the store cannot write, which the brief requires: [both are here](bugs/emergency-call-needs-the-store.md).
 
 **K9. A new receiver, and a new URL.** Nothing in a URL tells a receiver that has moved from a new one, so one of the two must get the wrong treatment. The brief has no receivers, and its "never … double-billed" speaks against sending the past again.
 The manual now says that the first webhook, and each new database, gets every record.
@@ -23,7 +23,7 @@ The manual now says that the first webhook, and each new database, gets every re
 
 **K11. Without a majority.** The stronger holds: audio goes on while only the ledger lacks one. The README speaks of the members, which vote in both logs, and links to the page that tells the two cases apart. Stopping without a majority of the root is the brief's own rule.
 
-**K12. A namesake's records.** [Mended](bug-records-namesake-sees-live-call.md). A later tenant sees only calls that began after the deletion.
+**K12. A namesake's records.** [Mended](bugs/records-namesake-sees-live-call.md). A later tenant sees only calls that began after the deletion.
 
 **K13. Deleting a number.** Mended. A tenant's token gets 403, and the API's description no longer offers it. `TestATenantsTokenSeesOnlyItsTenant` checks that.
 

@@ -10,7 +10,7 @@ that is cut off from the majority stops within its lease. A registration outlive
 | N6. A hook's time comes on top of the 5 s, and the loss of a BGP router has no bound. | **No fix is possible** for the first: until the network has moved the address, no packet of a phone behind NAT reaches a live machine. A slow hook is given up after 3.5 s. A router is not a server, so the second is **not promised**. |
 | A second server whose call loop hangs waits 30 s to be replaced. | **Not promised.** It has not crashed, and its audio flows. The wait keeps one message that hangs every loop from taking all servers down in turn. |
 | N7. Bad links that many servers share replace nobody. | **Not promised.** No server has crashed or lost the majority. |
-| N8. A server that is cut off from its phones is found only if ends answer OPTIONS. | **Mended in part:** the audio of three ends that stop together [now decides too](bug-fence-audio-ports-blocked.md). The rest is **not promised**, as no server has crashed. With fewer ends and no answers, a cut looks the same from the server as two muted phones. |
+| N8. A server that is cut off from its phones is found only if ends answer OPTIONS. | **Mended in part:** the audio of three ends that stop together [now decides too](bugs/fence-audio-ports-blocked.md). The rest is **not promised**, as no server has crashed. With fewer ends and no answers, a cut looks the same from the server as two muted phones. |
 | N10. Calls that still ring 20 s into a drain may be dropped. | **Not promised.** Ringing calls may be dropped. |
 | N10. A stop gives up its drain after 30 s. | What is left is taken over as after a crash, so no saved call is lost. `stayline drain` empties a server without stopping it. |
 | N10. A drain's gap is longer on a machine with no idle core, or to an heir that has just been cut off. | **No fix is possible.** Calls that no drain touches have the same gaps on such a machine. The second is the silence of that other fault. |

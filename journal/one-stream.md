@@ -3,7 +3,7 @@
 ## The problem
 
 A holder had two lanes, and changed lane at each change of source. Music took one of the eight SSRCs that baresip accepts, and every prompt of a menu would have changed the stream.
-An heir could send before the claim only with the tail of its predecessor's grant, only after 125 ms, and only if that predecessor had owned the call too. [Its music could not](bug-phones-srtp-music-waits-for-claim.md).
+An heir could send before the claim only with the tail of its predecessor's grant, only after 125 ms, and only if that predecessor had owned the call too. [Its music could not](bugs/phones-srtp-music-waits-for-claim.md).
 
 ## What was built
 

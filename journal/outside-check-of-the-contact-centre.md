@@ -3,7 +3,7 @@
 A model that had written none of these read their code, and tried what it suspected on three processes on loopback, with scripted G.711 phones.
 
 All six finds were where two features meet, and none needed a fault:
-namesakes that [listen](bug-centre-namesake-hears-former-tenant.md) or [pick up](bug-centre-namesake-picks-up-call.md), [a pause that ends unasked](bug-centre-pause-ends-unasked.md), [one that cannot be ended](bug-centre-pause-cannot-be-ended.md), [call-backs](bug-centre-callback-ignores-record-setting.md) and [`never` in a room](bug-centre-excluded-phone-recorded-in-room.md).
+namesakes that [listen](bugs/centre-namesake-hears-former-tenant.md) or [pick up](bugs/centre-namesake-picks-up-call.md), [a pause that ends unasked](bugs/centre-pause-ends-unasked.md), [one that cannot be ended](bugs/centre-pause-cannot-be-ended.md), [call-backs](bugs/centre-callback-ignores-record-setting.md) and [`never` in a room](bugs/centre-excluded-phone-recorded-in-room.md).
 
 ## What held
 

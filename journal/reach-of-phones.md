@@ -17,7 +17,7 @@ So such a phone needs a second flow, which is its own setting, or addresses that
 
 | Exception | Why |
 |---|---|
-| A holder and [all three of its backups](bug-phones-holder-and-backup-lost.md) are lost together. | That is four crashes. Calls keep their audio. |
+| A holder and [all three of its backups](bugs/phones-holder-and-backup-lost.md) are lost together. | That is four crashes. Calls keep their audio. |
 | A holder crashes after 5 s in which it could reach no other server's port for marks. | That is a second fault, and `stayline_sip_addresses_without_backup` shows it. Waiting on would make the phones unreachable without any crash. |
 | The heir is at its limit on connections. | That is capacity: it has no file for the socket. |
 | A drain resets a connection in its handshake. | No registration has been answered on it. |
@@ -26,5 +26,5 @@ So such a phone needs a second flow, which is its own setting, or addresses that
 
 ## Fixed since
 
-[CBC ciphers](bug-phones-cbc-connection-reset.md), [a phone that is far behind](bug-phones-far-behind-reset.md), and [bytes in the server's last millisecond](bug-phones-write-acknowledges-unmarked-bytes.md), also [on a busy connection](bug-phones-busy-connection-gap.md).
-An emergency call that meets a full queue on a connection [now waits](bug-phones-full-inbox-drops-bye.md) and gets no 503.
+[CBC ciphers](bugs/phones-cbc-connection-reset.md), [a phone that is far behind](bugs/phones-far-behind-reset.md), and [bytes in the server's last millisecond](bugs/phones-write-acknowledges-unmarked-bytes.md), also [on a busy connection](bugs/phones-busy-connection-gap.md).
+An emergency call that meets a full queue on a connection [now waits](bugs/phones-full-inbox-drops-bye.md) and gets no 503.

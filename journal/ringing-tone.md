@@ -13,7 +13,7 @@ A carrier's 180 with SDP and no audio reached the caller as 183, and a transfere
 | **The anchor plays a tone while its peer sends nothing** | Chosen. |
 
 A carrier's own tone may send nothing in its pauses, so ours returns only after 5 s. A transferor may go on sending silence, so in a transfer the tone replaces its audio.
-baresip [drops a stream that follows only a few packets of another](bug-calls-transfer-deafens-baresip.md), which an answer just after the tone's start would bring about.
+baresip [drops a stream that follows only a few packets of another](bugs/calls-transfer-deafens-baresip.md), which an answer just after the tone's start would bring about.
 A tone that has begun therefore lasts 200 ms, at the cost of that much of such an answer. An end without G.711 gets no tone, as it gets no music.
 
 `test/repro/phones-ringing-tone` has baresip and linphone hear the tone, and then a callee that answers 20 to 80 ms into it. Its first run heard no 425 Hz tone, because one pitch was played at the level of one of two.

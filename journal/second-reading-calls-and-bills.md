@@ -29,7 +29,7 @@ Tests to which cases were only added are left out, and so is the lab's `judge/fe
 
 ## The simulation
 
-| Judge or model | Against 0d40c38 | Against 1bec263 | The [proof](bug-sim-excuses.md#allowances-that-became-exact-rules) |
+| Judge or model | Against 0d40c38 | Against 1bec263 | The [proof](bugs/sim-excuses.md#allowances-that-became-exact-rules) |
 |---|---|---|---|
 | No excuse for a ring-back | Stricter | Stricter | Needs none |
 | A callee that was never bridged | Stricter. It has a least bill again, and a cancelled one must be billed 0. | As strict or stricter, since fewer faults count as its trouble. | Holds |

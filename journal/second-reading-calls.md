@@ -4,7 +4,7 @@ A model that had written none of the changes read the diffs from c33e5c9 to 9b11
 
 | Test or judge | Change | Verdict |
 |---|---|---|
-| `sim/bills.go`, `knownUntil` | An end that muted under 2 s before a BYE whose first copy was lost may be billed only until it muted. | **Weaker**, by up to 2 s. The [reason](bug-bills-after-two-faults.md) is an end that ignores OPTIONS, but the excuse covers every end. |
+| `sim/bills.go`, `knownUntil` | An end that muted under 2 s before a BYE whose first copy was lost may be billed only until it muted. | **Weaker**, by up to 2 s. The [reason](bugs/bills-after-two-faults.md) is an end that ignores OPTIONS, but the excuse covers every end. |
 | `sim/relay.go`, `servedAt` | Audio counts as known only after 600 ms of unbroken service. | **Weaker**, with good reason: a shorter spell may save nothing. |
 | `sim/stories.go`, failed transfer | The transferor may be rung back, and that call must work. | **Weaker.** Any earlier fault in the run allows it, however long ago. Calm runs are as strict as before. |
 | `TestTransferorWhoseByeCrossedTheFailureIsRungBack` | With a subscription, the late BYE comes at 520 ms. Its first form had 1 s. | **Weaker**, as the rule changed. `TestTransferorWhoKnowsOfTheFailureEndsTheCall` holds the other side at 600 ms. |

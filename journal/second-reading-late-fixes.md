@@ -15,7 +15,7 @@ A model that had written none of the changes read them at 2ee7bed, against 1bec2
 
 The [earlier verdicts](second-reading-calls-and-bills.md#the-simulation) stand, except that `troubleAt` is not stricter in every respect.
 
-| Rule | Against 1bec263 | The [proof](bug-sim-excuses.md) | What it no longer catches |
+| Rule | Against 1bec263 | The [proof](bugs/sim-excuses.md) | What it no longer catches |
 |---|---|---|---|
 | Trouble after an address is lost (`noteServed`) | **Weaker.** It lasts until 4.5 s after the heir serves the address. Only a release began those 4.5 s before, and a crash's trouble ended 2 s after its repair. | Holds, since a BYE may be a late copy. But the page lists it as narrowed. | A short bill of a silent end that leaves in the added time, which is about 2.5 s after a short crash |
 | A drained server's stop (`faults.drain`) | **Weaker.** It is a second fault, whose time begins anew. | None is given. | A short bill for as long again as the drain took, if the server kept something or another fault is under way |

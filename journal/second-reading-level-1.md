@@ -8,7 +8,7 @@ Renamings and added `t.Parallel` are left out below. Its own mends have had no s
 | Change | Why it was weaker | Mend |
 |---|---|---|
 | A panic ends only its message or call | No test changed, and so this was the easiest to miss. A panic used to kill a node, which failed the run. A contained one failed only the simulation. | The lab, the audit, the tests with real phones, the commands' clusters and the relay's tests fail if one is logged. A lab run with a planted one failed. The scripts in `test/repro`, the BGP test and the upgrade's tests outside the lab still do not look. |
-| The lab's phone gives 481 to a late NOTIFY | It became kinder than linphone, and its seed no longer meets the case. | A story plays the case with both kinds of phone. The lenient one is [an open bug](bug-late-transfer-of-a-lenient-phone.md). |
+| The lab's phone gives 481 to a late NOTIFY | It became kinder than linphone, and its seed no longer meets the case. | A story plays the case with both kinds of phone. The lenient one is [an open bug](bugs/late-transfer-of-a-lenient-phone.md). |
 | The simulation lets a vanished end be billed to a later fault | It allowed the fault's end, where the manual says its start. It also lowered the bound for short bills. | The bound is the fault's start, and the lower one is as it was. |
 | `TestSpareIndexesGoToOneHeirAlone` was removed | A sender that took another anchor's reserve passed every test of `secure` and `stream`. | `TestAReserveGoesToOneHeirAlone` catches it. |
 | Three bugs left `test/open` with their lab runs | Nothing ran those seeds any more. | `scripts/slow scenarios` does. |
@@ -68,7 +68,7 @@ In the simulation each new allowance was taken out, on 3,000 silent seeds from 4
 | `small-slow-moves` has a test of its own | Stricter. The shared one wanted a takeover in a stall that must cause none. The scenario is unchanged. |
 | The audit has the machine to itself | As at fcf2955. It had failed beside other tests. |
 | The history's checker holds bills to their doubt | Stricter |
-| P5 excuses a connection that keeps a claim waiting for 4 s | A new exception, which replaces a breach of P3. [Some bound is needed](bug-old-request-reaches-an-end-late.md), though that it must be 4 s is not proved. |
+| P5 excuses a connection that keeps a claim waiting for 4 s | A new exception, which replaces a breach of P3. [Some bound is needed](bugs/old-request-reaches-an-end-late.md), though that it must be 4 s is not proved. |
 
 ## Known issues that left the README
 
@@ -76,8 +76,8 @@ Of 22, one became that limit. Two were only partly fixed, and are listed again w
 
 | Issue | What is left |
 |---|---|
-| [A BYE in a stalled connection](bug-history-stalled-holder-billed-long.md) | A silent carrier is billed 3 s too long for a stall of 3 s, without a doubt. That had become an exception to P6, though probes would remove it. |
-| [A pickup by `*8`](bug-calls-pickup-dials-emergency.md) | A late one still calls the service in North America. Elsewhere the product is now fixed. |
+| [A BYE in a stalled connection](bugs/history-stalled-holder-billed-long.md) | A silent carrier is billed 3 s too long for a stall of 3 s, without a doubt. That had become an exception to P6, though probes would remove it. |
+| [A pickup by `*8`](bugs/calls-pickup-dials-emergency.md) | A late one still calls the service in North America. Elsewhere the product is now fixed. |
 
 Two more, on silent ends that vanish or lose their connection, have the same bill as before and now state their doubt. Each of the other 17 has a test that CI runs. Their fixes were not taken out again to see those tests fail.
 For three of them the cause is inferred, since the lab runs that showed them were not repeated: late packets after a lease, a healthy peer that was replaced, and a local phone's second re-INVITE.

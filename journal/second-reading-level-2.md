@@ -18,28 +18,28 @@ It read the removed and changed lines, and only some of the new tests. It ran no
 | The hook's test no longer wants a restart at a lapse | As strict, with the leash's new test. A node always sets the leash. |
 | `TestMessageToALostOwner…` runs without standbys | Narrower. That is still a real setting, and with standbys its story cannot happen. |
 | The first election's test, and that of a stream of urgent writes | The first has a tighter successor on the real code. The second tested a shared queue, which is gone. |
-| Two repro scripts wait 7 s for an emergency call, or press 1 | They follow [the prompt](bug-calls-pickup-dials-emergency.md), which delays such a call by 5 s. The deleted case of a pickup that cannot work is in `choice_test.go`. |
+| Two repro scripts wait 7 s for an emergency call, or press 1 | They follow [the prompt](bugs/calls-pickup-dials-emergency.md), which delays such a call by 5 s. The deleted case of a pickup that cannot work is in `choice_test.go`. |
 | The audit takes the kernel's time for a packet of audio | As strict. It leaves out only the delay of the audit's own reader. |
 | A first lease may take 4 s, and the lab waits for moves of over 5 s | The first follows the product, and the second concerns only a new scenario. |
 | `TestBillWhoseBoundsLeaveNoRoomForErrorHasADoubt` is deleted | It went with a rule that gave doubts without a fault. The judge's limit is unchanged. |
 
 ## The proofs
 
-**[Transfers](bug-late-transfer-of-a-lenient-phone.md): it holds.** The cluster cannot tell a strict phone that had its 202 from a lenient one that had none, so it must fail the transfers of both.
+**[Transfers](bugs/late-transfer-of-a-lenient-phone.md): it holds.** The cluster cannot tell a strict phone that had its 202 from a lenient one that had none, so it must fail the transfers of both.
 The window of 0.3 s is for a phone that takes NOTIFYs. For one that asked for none it is the first 4 s.
 
-**[SRTP](bug-srtp-replay-of-a-talking-end.md): it holds for what it states,** which is whatever was accepted after the holder's last message to a survivor. A note sent ahead of its packet would make that less than the present 3 ms.
-It does not cover lost witnesses, which the manual had as a caveat. That was [a bug of its own](bug-srtp-replay-without-witnesses.md).
+**[SRTP](bugs/srtp-replay-of-a-talking-end.md): it holds for what it states,** which is whatever was accepted after the holder's last message to a survivor. A note sent ahead of its packet would make that less than the present 3 ms.
+It does not cover lost witnesses, which the manual had as a caveat. That was [a bug of its own](bugs/srtp-replay-without-witnesses.md).
 
-**The first of the [known errors](../docs/call-records.md#known-errors) has no proof.** It is [an open bug](bug-lost-bye-billed-long.md) too.
+**The first of the [known errors](../docs/reference/call-records.md#known-errors) has no proof.** It is [an open bug](bugs/lost-bye-billed-long.md) too.
 
 ## Bugs that were closed
 
 Each has a change to the product. Three have thin evidence at the size at which they showed:
 
-- [Stale audio between far sites](bug-far-sites-stale-audio.md) did not show at a small size before its fix, and the full scenario has not run since.
-- [The bystander's reconnection](bug-slow-disks-reconnect-a-bystander.md) had six clean runs, which chance gives one time in six.
-- [The missed re-INVITE](bug-slow-move-misses-a-reinvite.md) had one run before and one after, with fewer phones.
+- [Stale audio between far sites](bugs/far-sites-stale-audio.md) did not show at a small size before its fix, and the full scenario has not run since.
+- [The bystander's reconnection](bugs/slow-disks-reconnect-a-bystander.md) had six clean runs, which chance gives one time in six.
+- [The missed re-INVITE](bugs/slow-move-misses-a-reinvite.md) had one run before and one after, with fewer phones.
 
 ## Did bills get worse?
 

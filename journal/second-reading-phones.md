@@ -4,7 +4,7 @@ A model that wrote none of the changes read each removed or altered line since c
 
 | Test | Change | Verdict |
 |---|---|---|
-| tlsrecord `TestAnOldCipherWorksButCannotMove` | Removed; `TestEverySuiteMovesBetweenAnyTwoReads` no longer passes over unknown suites | Stricter for CBC. The fallback to crypto/tls also served a handshake without a random in its first record, which no test had, and [which now fails](bug-trunks-tls-warning-before-hello.md) |
+| tlsrecord `TestAnOldCipherWorksButCannotMove` | Removed; `TestEverySuiteMovesBetweenAnyTwoReads` no longer passes over unknown suites | Stricter for CBC. The fallback to crypto/tls also served a handshake without a random in its first record, which no test had, and [which now fails](bugs/trunks-tls-warning-before-hello.md) |
 | tlsrecord's fuzzers, `TestAChangedOrRepeatedRecordIsRefused` | CBC added | Stricter |
 | transport `TestAnOldCipherIsResetAndCounted` | Removed; CBC is in `TestConnectionsGoOnAfterACrashAtEveryStep` | Stricter for CBC, but **weaker** in one point: `arrival.go` still resets for the reason `cipher`, and no test names that any more |
 | transport `TestAnOldCipherStaysBehind` | Became `TestAnOldCipherMovesToo` | Right, since it required the bug. It no longer checks an answer of false from `Movable` |

@@ -63,7 +63,7 @@ a hang-up to be passed on whose only BYE had died, unsaved, with a server. The 1
 I first blamed BYEs kept through the outage, and that fix changed nothing. Only a hang-up now makes the move go first.
 
 Fresh seeds still fail now and then, mostly [on bills](billed-length.md#still-open). In 706883 a ring group's loser, which had made the offer, gets an ACK without an answer and then BYE:
-a [known gap](../docs/calls.md#where-stayline-bends-the-rfcs). Harsh 310399 was the judge's: its margin before a fault left out the end's round trip.
+a [known gap](../docs/reference/calls.md#where-stayline-bends-the-rfcs). Harsh 310399 was the judge's: its margin before a fault left out the end's round trip.
 
 ## Where the judge was wrong
 
@@ -75,7 +75,7 @@ Four of its checks were too strict at first, and were narrowed:
 - An SRTP phone that makes no offer was offered plain audio, rightly, since it was not provisioned for SRTP.
 
 Each excused more than it had to, and was narrowed again: to a BYE alone; to that ACK, with fixed addresses; to a lost fixed address or an outage of over 32 s; and a phone that is provisioned for SRTP
-now makes a late offer. [Proofs](../docs/proofs.md) lists what the harsh seeds made me excuse.
+now makes a late offer. [Proofs](../docs/internals/proofs.md) lists what the harsh seeds made me excuse.
 
 One check was too lax, and only a mutant showed it. With the epoch taken out of CSeq, every test still passed. No single fault catches that, since the old owner saves before it sends;
 it takes a second, after an heir's unsaved re-INVITE. The seeds had such cases, but the judge told a new request from a repeat by its branch, and the second request had the

@@ -46,7 +46,7 @@ With a move of 100 ms the same cost 1 s, which fits the few phones in `two-sites
 
 The heir now makes its sockets at once, and writes to them when the address has come. Making the sockets only then would put thousands of system calls behind the move.
 
-The phones back off too, and only an outage of the heir's own made it look for that. Now it looks at every adopted connection 1.1 s after the address has come. Where bytes are still missing it sends [the hints](bug-phone-unheard-after-outage.md), and dates what then arrives from the adoption, so that an INVITE which has waited for seconds is refused and does not ring.
+The phones back off too, and only an outage of the heir's own made it look for that. Now it looks at every adopted connection 1.1 s after the address has come. Where bytes are still missing it sends [the hints](bugs/phone-unheard-after-outage.md), and dates what then arrives from the adoption, so that an INVITE which has waited for seconds is refused and does not ring.
 In a test the phone was unheard for 13.3 s before, and its INVITE counted as new.
 
 We expected that to explain INVITEs that rang 31 s late after repeated cuts of an uplink. It did not: most of those were on UDP. The cluster had been deaf for 22 s, since only the first of four cuts led to a takeover, and the first copy to arrive was the caller's last. Nothing in a copy says how old it is.

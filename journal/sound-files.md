@@ -53,7 +53,7 @@ A member whose disk for sound is full or hung does vote, or sound could cost cal
 
 ## Figures
 
-[Sound files](../docs/sound-files.md#speed) has those of `TestVoicemailAtSize`. It also times an empty write to the ledger every 20 ms, to see whether sound delays the logs. Three nodes and the load shared one disk, on a machine that other work kept at a load of 35 to 60.
+[Sound files](../docs/reference/sound-files.md#speed) has those of `TestVoicemailAtSize`. It also times an empty write to the ledger every 20 ms, to see whether sound delays the logs. Three nodes and the load shared one disk, on a machine that other work kept at a load of 35 to 60.
 
 | That write's 99th percentile and worst, in ms | 1,000 messages, 12 cores | 1,000 messages, 2 cores | 100,000 messages, 2 cores |
 |---|---|---|---|

@@ -30,7 +30,7 @@ The archive's tests timed out under it because SQLite is C translated to Go, so 
 Without the checks of SQLite's pointers, and with four cores to themselves, they all pass. On busier cores two more tests failed for slowness: a batch of 8 MB outlasted the ledger's election time again and again, and a frozen member was left more heartbeats to answer than the test allows.
 
 No lease or election outlasts such a slowdown. So `scripts/races` judges these packages only by the detector's reports, and their assertions are judged in the ordinary run. It collects reports from every process, also from one that a test kills, which an exit status would miss.
-It gives a package 6 minutes, and says which did not finish. With 4 minutes on a crowded machine, the members' and the archive's tests did not. Run to their end by hand, they showed no race either. The members' often did not finish in CI for another reason, [a deadlock](bug-root-locks-up.md).
+It gives a package 6 minutes, and says which did not finish. With 4 minutes on a crowded machine, the members' and the archive's tests did not. Run to their end by hand, they showed no race either. The members' often did not finish in CI for another reason, [a deadlock](bugs/root-locks-up.md).
 
 Compiling SQLite and zstd without the detector did not work. It gave hundreds of reports inside the standard library's caches, probably because generic code that they share was then linked without it.
 
@@ -45,7 +45,7 @@ the ledger, the sinks, the admin API and the lab's parts, each ten times over. O
 
 `TestABackupOfMuchMusicAndLargeRecordsIsRestored` failed once on three cores that it shared with the interop tests: its client lost the connection, which takes a ping that is unanswered for 2 s.
 The node and `backup` pass music one piece at a time, but the test read all 280 MB into one buffer. Its heap reached 1.5 GB, and one collection during the buffer's growth took 920 ms. It now reads as `backup` does, and compares the same bytes.
-That is the likely cause and no more, since four further runs of the old test passed, two of them on one core. [`backup` itself once failed so too](bug-backup-of-many-phones-loses-its-connection.md).
+That is the likely cause and no more, since four further runs of the old test passed, two of them on one core. [`backup` itself once failed so too](bugs/backup-of-many-phones-loses-its-connection.md).
 That was the only failure in ten runs each of the command's tests without the lab's and of the interop tests, side by side on three cores. The packages that CI judges under the race detector passed six runs of six there.
 
 `TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` later failed 4 times in 20 runs of the transport's tests, half of which were beside busy loops. It passed only if the phone's delayed ACK came after the crash and drew a reset, and with a pause before the crash it failed at once. The phone now sends a keep-alive in that ACK's place. A silent phone is reset because the registrar asks for it, as it does for every binding without a connection. Another test covers that.
@@ -57,7 +57,7 @@ The test of the stall passed 40 runs on a path that lagged by up to 300 ms a pac
 
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 
-The members' tests were then read for orders of events that nothing enforced. That found [a force that dropped a write](bug-store-force-drops-held-write.md), and these, none of which had been seen to fail:
+The members' tests were then read for orders of events that nothing enforced. That found [a force that dropped a write](bugs/store-force-drops-held-write.md), and these, none of which had been seen to fail:
 
 | Test | It assumed | Now |
 |---|---|---|
@@ -68,14 +68,14 @@ The members' tests were then read for orders of events that nothing enforced. Th
 | `TestAFounderThatNotedOthersNeverServesAlone` | That the note is written before the stop | It waits for the note. |
 | `TestANodeLearnsThatItsHistoryWasGivenUp` | That the node has read the old history before the others start | It waits for that read. |
 
-Under the race detector, eight at a time beside other suites on three cores, eleven of the members' cases timed out. The logs of three were read. Two show elections and requests that outlast their time-outs, and one [a real fault in founding](bug-store-founding-left-half-done.md).
+Under the race detector, eight at a time beside other suites on three cores, eleven of the members' cases timed out. The logs of three were read. Two show elections and requests that outlast their time-outs, and one [a real fault in founding](bugs/store-founding-left-half-done.md).
 
 **The audit's run and the lab's need the idle cores that CI gives them.** With several other test suites on the same four cores at the same priority, and a load average near 100, two audits of nine each had one bill outside its limit, by 28 and 157 ms.
 One lab run of seven ran 520 ms late itself, and failed on a drain's gap and on refused calls. In those audits the median error of an attended transfer's bill was 0 ms, so the tail is taken for starvation. The single cases were not traced.
 
 The test that once failed CI after 514 s cannot be named, since that log is gone. `.ci/run` now ends with the names of the tests that failed.
 
-A later CI failed on `TestAFlawThatALearnerCopiesIsMendedInBoth`, which had found [a real bug](bug-store-copy-cleared-by-stale-comparison.md).
+A later CI failed on `TestAFlawThatALearnerCopiesIsMendedInBoth`, which had found [a real bug](bugs/store-copy-cleared-by-stale-comparison.md).
 
 ## A true record that the audit called wrong
 

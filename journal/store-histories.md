@@ -3,7 +3,7 @@
 ## Problem
 
 Members inferred their history from the disk IDs that a log had seated or removed, and ordered forces by terms made of the wall clock. Three known bugs came from that, or from the hurry in which a rejected disk was given up.
-A ledger that a force began shared no ID with the old one, and [gave way to it](bug-store-forced-new-ledger-undone.md). The rules were spread over four functions that also did the I/O, so only their parts had quick tests.
+A ledger that a force began shared no ID with the old one, and [gave way to it](bugs/store-forced-new-ledger-undone.md). The rules were spread over four functions that also did the I/O, so only their parts had quick tests.
 
 ## Options
 
@@ -33,7 +33,7 @@ Only the code for running beside releases before fcf2955 went.
 
 - With the clock behind, a new name was one above the highest known. The model found two forces of one image with that same name after 196 lives, and a third force then undid one of them. Such a name now adds the clock's microseconds.
 - We first meant to write the new name before the force. A member that then failed to start would have overthrown the others whenever it next ran. The header only announces the name, and it counts once the log has an entry in that era.
-- The journal said that the call records of [a sole founder's image](bug-store-sole-founder-goes-back-whole.md) were merged back. They were not. Both sides used the same serials under one name, so its archive took itself for whole.
+- The journal said that the call records of [a sole founder's image](bugs/store-sole-founder-goes-back-whole.md) were merged back. They were not. Both sides used the same serials under one name, so its archive took itself for whole.
   When a sole voter's ledger is given up, every row of its archive is now merged anew (`TestRecordsThatASoleFoundersOldImageConfirmedAreMergedBack`).
 - Only a stopped member asked whether histories had parted. A model that tested the store forced one member while the others ran behind a cut, and both sides then confirmed changes for good, as with fcf2955.
   A forced history now greets the founders too, and the side with the lower name stops and keeps its disks. Sides that have no founder or seat in common still do not meet.

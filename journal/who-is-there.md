@@ -1,6 +1,6 @@
 # Showing who is there after a transfer
 
-**Problem.** An identity was given only in a leg's first INVITE, so an attended transfer's target went on showing the transferor. And what a tenant may be shown of another's party was worked out from the record, which [missed speed dials and earlier transfers](bug-calls-speed-dial-transfer-shows-third-tenant.md).
+**Problem.** An identity was given only in a leg's first INVITE, so an attended transfer's target went on showing the transferor. And what a tenant may be shown of another's party was worked out from the record, which [missed speed dials and earlier transfers](bugs/calls-speed-dial-transfer-shows-third-tenant.md).
 
 **What a tenant knows.** Each leg stores the number that its tenant dialled or was shown, when it is connected to another tenant's. A transfer hands that on. Calls within one tenant store nothing.
 Reading the record's first reached number instead needs no field, but names the wrong party after a transfer that failed. A call that was stored without the field falls back on the record, and shows an anonymous caller where that does not tell.

@@ -17,7 +17,7 @@ const (
 	slowReset history.Time = 10
 )
 
-// connections checks that TLS stays readable, and that a connection breaks only for a reason that docs/phones.md gives.
+// connections checks that TLS stays readable, and that a connection breaks only for a reason that docs/reference/phones.md gives.
 func (c *checker) connections() {
 	losses, statuses := c.losses(), c.statuses
 	for _, conn := range c.Connections {

@@ -10,7 +10,7 @@ const (
 	// mostLoss is the share of audio that may be missing once a bad link has been dealt with, beside what fell in the recorder's stalls.
 	mostLoss   = 0.02
 	packetRate = 50
-	// noticing is how long a cut from the phones may go unnoticed; docs/addresses.md gives about 3 s.
+	// noticing is how long a cut from the phones may go unnoticed; docs/reference/addresses.md gives about 3 s.
 	noticing = 4
 )
 

@@ -1,5 +1,5 @@
 // Command relay measures relayed calls per core for each of Stayline's engines and for rtpengine.
-// See docs/audio.md for the method.
+// See docs/internals/audio.md for the method.
 package main
 
 import "stayline/bench/relay/rig"

@@ -1,6 +1,6 @@
 // Command rival measures what callers hear when the active server of a Kamailio, rtpengine, Redis and
 // keepalived pair fails. The callers are the lab's. It needs root and those four programs, and is run from
-// the repository's root. See docs/audio.md.
+// the repository's root. See docs/internals/audio.md.
 package main
 
 import (

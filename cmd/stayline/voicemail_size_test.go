@@ -30,7 +30,7 @@ var (
 	messageSeconds = flag.Int("message-seconds", 2, "the length of each")
 )
 
-// TestVoicemailAtSize gives the figures in docs/voicemail.md.
+// TestVoicemailAtSize gives the figures in docs/reference/voicemail.md.
 func TestVoicemailAtSize(t *testing.T) {
 	count := *storedMessages
 	if count == 0 {

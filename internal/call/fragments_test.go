@@ -11,7 +11,7 @@ import (
 	"stayline/internal/sip"
 )
 
-// See journal/bug-emergency-invite-lost-as-fragments.md.
+// See journal/bugs/emergency-invite-lost-as-fragments.md.
 func TestEmergencyCallGetsThroughWhereFragmentsDoNot(t *testing.T) {
 	const unfragmented, short, whole = 1472, "911|<https://lis.test/acme>", "911|<cid:here@a>"
 	for name, c := range map[string]struct {

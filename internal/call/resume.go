@@ -8,7 +8,7 @@ import (
 )
 
 // unmade is a call as it was just before its last step made a transfer. The transferor may resume while that step is being
-// saved (journal/bug-slow-disks-late-transfer.md).
+// saved (journal/bugs/slow-disks-late-transfer.md).
 type unmade struct {
 	value    []byte
 	messages []Message

@@ -10,7 +10,7 @@ import (
 	"stayline/internal/ledger/notes"
 )
 
-// Type says what has happened. docs/events.md lists them.
+// Type says what has happened. docs/reference/events.md lists them.
 type Type string
 
 // The types that no call gives.

@@ -18,7 +18,7 @@ import (
 	"stayline/internal/lab/scenario"
 )
 
-// routedCluster is three nodes that were set up as docs/bgp.md says: s1 and s2 in rack 1, and s3 in rack 2.
+// routedCluster is three nodes that were set up as docs/reference/bgp.md says: s1 and s2 in rack 1, and s3 in rack 2.
 type routedCluster struct {
 	t        *testing.T
 	dir      string

@@ -29,7 +29,7 @@ type bug struct {
 	command []string
 }
 
-func (b bug) journal() string { return "journal/bug-" + b.name + ".md" }
+func (b bug) journal() string { return "journal/bugs/" + b.name + ".md" }
 
 func openBugs(t *testing.T) (bugs []bug) {
 	text, err := os.ReadFile("bugs.txt")
@@ -51,14 +51,9 @@ func openBugs(t *testing.T) (bugs []bug) {
 }
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
 	nettest.Must(t, err)
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	if !found {
-		t.Fatal("the README has no section Known issues")
-	}
-	section, _, _ = strings.Cut(section, "\n## ")
-	described := regexp.MustCompile(`journal/bug-[\w-]+\.md`).FindAllString(section, -1)
+	described := regexp.MustCompile(`journal/bugs/[\w-]+\.md`).FindAllString(string(page), -1)
 	for _, b := range openBugs(t) {
 		if _, err := os.Stat(filepath.Join(root, b.journal())); err != nil {
 			t.Error(err)
@@ -66,10 +61,10 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 		if i := slices.Index(described, b.journal()); i >= 0 {
 			described = slices.Delete(described, i, i+1)
 		} else {
-			t.Errorf("the README's known issues do not link to %s", b.journal())
+			t.Errorf("the known issues do not link to %s", b.journal())
 		}
 	}
 	for _, extra := range described {
-		t.Errorf("the README's known issues link to %s, which bugs.txt does not list", extra)
+		t.Errorf("the known issues link to %s, which bugs.txt does not list", extra)
 	}
 }

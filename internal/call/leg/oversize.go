@@ -23,7 +23,7 @@ const (
 // oversize follows a large first INVITE that a host on UDP leaves unanswered, since many networks drop fragments.
 // Its later copies also go by TCP to the same port (RFC 3261 §18.2.1). They belong to the same transaction, so the
 // host rings once whichever it gets. If the INVITE has a part that it can do without, a small and a large OPTIONS go
-// with each copy. They tell lost fragments from a cut or a slow host (journal/bug-emergency-invite-lost-as-fragments.md).
+// with each copy. They tell lost fragments from a cut or a slow host (journal/bugs/emergency-invite-lost-as-fragments.md).
 type oversize struct {
 	copies uint32
 	// smallAnswered counts rounds, of which lastSmall is the latest's CSeq.

@@ -9,7 +9,7 @@ import (
 	"stayline/internal/lab/trace"
 )
 
-// The limits of docs/call-records.md, "Doubt".
+// The limits of docs/reference/call-records.md, "Doubt".
 const (
 	billingError = time.Second
 	// lostCopies is how late a BYE or a 200 is whose first two copies the network lost.

@@ -1,4 +1,4 @@
-// Package router runs a real BGP router, BIRD or FRR, with the configuration that docs/bgp.md gives.
+// Package router runs a real BGP router, BIRD or FRR, with the configuration that docs/reference/bgp.md gives.
 package router
 
 import (

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheManualGivesTheFilesThatAreUsed(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/bgp.md")
+	page, err := os.ReadFile("../../../docs/reference/bgp.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -18,7 +18,7 @@ func TestTheManualGivesTheFilesThatAreUsed(t *testing.T) {
 			Services: netip.MustParsePrefix("203.0.113.0/24"), Password: "PASSWORD", Routers: []netip.Addr{netip.MustParseAddr("10.0.0.13")},
 		}.Text()
 		if err != nil || !strings.Contains(string(page), text) {
-			t.Errorf("%v; docs/bgp.md lacks:\n%s", err, text)
+			t.Errorf("%v; docs/reference/bgp.md lacks:\n%s", err, text)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package scenario reads a lab scenario and derives its population of tenants, phones, numbers and trunks.
-// docs/lab-scenarios.md describes every field.
+// docs/reference/lab-scenarios.md describes every field.
 package scenario
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 func TestTheDocumentedExampleApplies(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/provisioning.md")
+	page, err := os.ReadFile("../../../docs/reference/provisioning.md")
 	if err != nil {
 		t.Fatal(err)
 	}

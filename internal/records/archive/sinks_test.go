@@ -37,7 +37,7 @@ import (
 
 const webhookSecret = "a secret that is long enough"
 
-// receiver is an operator's webhook, as docs/records.md describes it.
+// receiver is an operator's webhook, as docs/reference/records.md describes it.
 type receiver struct {
 	*httptest.Server
 	mu       sync.Mutex

@@ -7,7 +7,7 @@ import (
 )
 
 // saveInBackground stores what a call has learnt, while the call goes on. A step that needs a save meanwhile supersedes this
-// one (journal/bug-slow-disks-miss-a-reinvite.md).
+// one (journal/bugs/slow-disks-miss-a-reinvite.md).
 func (o *Owner) saveInBackground(c *hosted) {
 	st := c.outcome(call.Effects{Save: true}, o.View.Level)
 	if o.View.Level < level.Two {

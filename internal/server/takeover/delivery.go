@@ -27,7 +27,7 @@ type pending struct {
 func (b *pending) key() lostCall { return lostCall{b.Was.Owner, b.Was.ID} }
 
 // claimDelivered claims each call once no connection holds a message of its lost owner's. Such a message cannot be
-// withdrawn, and the end would otherwise obey it under the next epoch (journal/bug-old-request-follows-the-claim.md).
+// withdrawn, and the end would otherwise obey it under the next epoch (journal/bugs/old-request-follows-the-claim.md).
 // Only an address's holder can say so. One that says nothing is replaced, and its heir is asked.
 // Calls that are not paced are claimed as soon as that is known, and the others in rounds.
 func (t *Takeover) claimDelivered(l *loss, bids []*pending) {

@@ -4,7 +4,7 @@ package transport
 
 import "testing"
 
-// See journal/bug-phone-unheard-after-outage.md.
+// See journal/bugs/phone-unheard-after-outage.md.
 func TestAPhoneThatGetsNoHintIsHeardSoonAfterAnOutage(t *testing.T) {
 	withPhone(t, func(r *crashRig, p *crashPhone) {
 		r.path.losesICMP.Store(true)

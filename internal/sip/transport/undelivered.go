@@ -12,7 +12,7 @@ import (
 )
 
 // claimLimit is how long a peer may keep a call from being claimed. It allows TCP three tries, and a call with
-// SRTP cannot send for much longer without an owner (journal/bug-old-request-reaches-an-end-late.md).
+// SRTP cannot send for much longer without an owner (journal/bugs/old-request-reaches-an-end-late.md).
 const claimLimit = 4 * time.Second
 
 // Undelivered calls done with those of a lost owner's calls that have messages, queued or inherited, which a peer at the

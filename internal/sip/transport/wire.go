@@ -157,7 +157,7 @@ func (w *wire) acknowledgeOnly(offset uint32) {
 
 // pace suits a socket to sending only while its marks have caught up with what it has received. A busy peer must
 // run out of window now and then for that, so the buffer may not grow. And all that waits must then leave at once, which
-// BBR would spread out (journal/bug-phones-busy-connection-gap.md).
+// BBR would spread out (journal/bugs/phones-busy-connection-gap.md).
 func (w *wire) pace() {
 	_ = rawconn.Control(w.raw, func(fd int) error {
 		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer), unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))

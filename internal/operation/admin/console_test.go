@@ -65,6 +65,9 @@ func (p page) shows(selector string, wanted ...string) {
 
 func (p page) click(selector string) { p.do(chromedp.Click(selector, chromedp.ByQuery)) }
 
+// open clicks a view's tab.
+func (p page) open(view string) { p.click("#tabs a[href='#/" + view + "']") }
+
 func TestTheWebPage(t *testing.T) {
 	const markup = `<img src=x onerror=alert(1)>`
 	p := page{newHarness(t), browser(t)}
@@ -101,7 +104,9 @@ func TestTheWebPage(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer stop()
-	p.do(chromedp.Navigate(address), chromedp.SendKeys("#query", "beta", chromedp.ByQuery))
+	p.do(chromedp.Navigate(address))
+	p.open("calls")
+	p.do(chromedp.SendKeys("#query", "beta", chromedp.ByQuery))
 	p.shows("#calls tr:nth-child(2)", "second")
 	p.click("#calls .link")
 	p.shows("#trace", "Epoch 1, owned by s2", "INVITE "+markup)
@@ -115,6 +120,7 @@ func TestTheWebPage(t *testing.T) {
 	p.shows("#calls", markup)
 	p.nodes[0].stop()
 	p.shows("#health", "Down: s1")
+	p.open("cluster")
 	p.click("#nodes tr:nth-child(3) button")
 	p.shows("#confirm", "Drain s2?")
 	p.click("#confirm .primary")
@@ -191,7 +197,8 @@ func TestThePageSaysWhetherEachSitesLossWouldBeSurvived(t *testing.T) {
 func TestWithoutAMajorityThePageClaimsNothing(t *testing.T) {
 	p := pageWithStatus(t, `{"nodes": [], "trunks": [], "majority": false}`) // As from a node that has started in the outage.
 	p.shows("#health", "No majority")
-	for _, part := range []string{"#trunks", "#calls", "#takeovers"} {
-		p.shows(part, "Not known")
-	}
+	p.shows("#trunks", "Not known")
+	p.shows("#takeovers", "Not known")
+	p.open("calls")
+	p.shows("#calls", "Not known")
 }

@@ -101,11 +101,16 @@ func TestThePageShowsNothingGreenWhenEveryServerIsDead(t *testing.T) {
 	p.shows("#health", "No server works")
 	p.shows("#totals", "0 and 1 stranded", "0 of 1")
 	p.shows("#takeovers", "no server has taken over its 1 call")
-	p.shows("#calls", "stranded")
-	var green int
-	if p.do(chromedp.Evaluate(`document.querySelectorAll(".good").length`, &green)); green > 0 {
-		t.Errorf("%d things are green", green)
+	nothingIsGreen := func() {
+		var green int
+		if p.do(chromedp.Evaluate(`document.querySelectorAll(".good").length`, &green)); green > 0 {
+			t.Errorf("%d things are green", green)
+		}
 	}
+	nothingIsGreen()
+	p.open("calls")
+	p.shows("#calls", "stranded")
+	nothingIsGreen()
 	p.do(chromedp.Navigate("https://" + p.nodes[2].admin() + "/?tenant#" + string(tenant)))
 	p.shows("#notices", "The service is down")
 	p.shows("#calls", "stranded")

@@ -14,28 +14,59 @@ export class Refusal extends Error {
   /**
    * @param {number} status
    * @param {string} detail
+   * @param {{location?: string, message: string}[]} causes The fields that were refused.
    */
-  constructor(status, detail) {
+  constructor(status, detail, causes = []) {
     super(detail);
     this.status = status;
+    this.causes = causes;
   }
+}
+
+/**
+ * Asks the API, and throws a Refusal unless it agrees. A body that is not a Blob is sent as JSON.
+ * @param {string} path Under /v1/.
+ * @param {{method?: string, query?: Record<string, string>, body?: unknown, headers?: Record<string, string>, timeoutMS?: number}} options
+ */
+export async function send(path, { method = "GET", query = {}, body, headers = {}, timeoutMS = 12_000 } = {}) {
+  const token = sessionStorage.getItem("token") ?? "";
+  if (/[^!-~]/.test(token)) throw new Refusal(401, "the token has a stray character");
+  const raw = body === undefined || body instanceof Blob;
+  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+    method,
+    headers: { Authorization: `Bearer ${token}`, ...(raw ? {} : { "Content-Type": "application/json" }), ...headers },
+    body: raw ? body : JSON.stringify(body),
+    signal: AbortSignal.timeout(timeoutMS),
+  });
+  if (!response.ok) {
+    const refusal = await response.json().catch(() => ({ detail: "no node answers" }));
+    throw new Refusal(response.status, refusal.detail, refusal.errors);
+  }
+  return response;
 }
 
 /**
  * @param {string} path
  * @param {Record<string, string>} query
+ * @param {unknown} [body]
  */
-export async function request(path, query = {}, method = "GET") {
-  const token = sessionStorage.getItem("token") ?? "";
-  if (/[^!-~]/.test(token)) throw new Refusal(401, "the token has a stray character");
-  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
-    method,
-    headers: { Authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(12_000),
-  });
-  if (!response.ok) {
-    const refusal = await response.json().catch(() => ({ detail: "no node answers" }));
-    throw new Refusal(response.status, refusal.detail);
-  }
-  return response.json();
+export async function request(path, query = {}, method = "GET", body) {
+  const response = await send(path, { method, query, body });
+  return response.status === 204 ? undefined : response.json();
+}
+
+/**
+ * Returns the items of every page of a list.
+ * @param {string} path
+ * @param {Record<string, string>} query
+ */
+export async function listAll(path, query = {}) {
+  const items = [];
+  let cursor = "";
+  do {
+    const page = await request(path, { ...query, limit: "5000", cursor });
+    items.push(...page.items);
+    cursor = page.next;
+  } while (cursor);
+  return items;
 }

@@ -1,6 +1,7 @@
 // @ts-check
 import { request } from "./api.js";
-import { button, confirmed, dateTime, element, fillTable, find, pill } from "./dom.js";
+import { button, confirmed, copyOfTemplate, dateTime, element, fillTable, find, pill } from "./dom.js";
+import { notKnown } from "./health.js";
 
 /**
  * @typedef {{id: string, tenant: string, from: string, to: string}} Parties
@@ -12,9 +13,7 @@ import { button, confirmed, dateTime, element, fillTable, find, pill } from "./d
  * @typedef {import("./api.js").Session} Session
  */
 
-const query = /** @type {HTMLInputElement} */ (find("#query"));
-const which = /** @type {HTMLSelectElement} */ (find("#which"));
-const near = /** @type {HTMLInputElement} */ (find("#near"));
+let query, which, near;
 
 const searchAgainMS = 3000;
 
@@ -23,8 +22,11 @@ let cursor = "";
 let next = "";
 let latest = 0; // Only the newest search may fill the table.
 
-/** @param {Session} session */
-export function watchSearch(session) {
+/** @type {import("./views.js").Module["open"]} */
+export function open(root, session) {
+  root.append(copyOfTemplate("#calls-view"));
+  [query, which, near] = ["#query", "#which", "#near"].map(find);
+  cursor = "";
   const search = (/** @type {string} */ from) => {
     cursor = from;
     shownAt = -Infinity;
@@ -36,6 +38,7 @@ export function watchSearch(session) {
     search("");
   };
   find("#more").onclick = () => search(next);
+  return ({ majority }) => (!majority ? hideCalls(notKnown) : callsAreDue() ? showCalls(session) : undefined);
 }
 
 /** A search costs the cluster more than a first page, so it is repeated less often. */

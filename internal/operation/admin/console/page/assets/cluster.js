@@ -1,6 +1,8 @@
 // @ts-check
-import { request } from "./api.js";
-import { bar, button, confirmed, count, element, fillTable, find, pill, update } from "./dom.js";
+import { listAll, request } from "./api.js";
+import { bar, button, confirmed, copyOfTemplate, count, element, fillTable, find, pill, update } from "./dom.js";
+import { notKnown, works } from "./health.js";
+import { showTakeovers } from "./takeovers.js";
 
 /**
  * @typedef {{name: string, state: string, alive: boolean, server: boolean, member: boolean, store_leader: boolean,
@@ -12,16 +14,24 @@ import { bar, button, confirmed, count, element, fillTable, find, pill, update }
  * @typedef {import("./api.js").Session} Session
  */
 
-export const notKnown = "Not known while the store has no majority.";
+/** @type {import("./views.js").Module["open"]} */
+export function open(root, session) {
+  root.append(copyOfTemplate("#cluster-view"));
+  return async ({ status }) => {
+    if (!status) return;
+    showCluster(status, session);
+    if (!status.majority) return update(find("#takeovers"), [element("p", "faint", notKnown)]);
+    const [takeovers, outages] = await Promise.all([listAll("takeovers"), status.level > 0 ? listAll("outages") : undefined]);
+    if (root.isConnected) showTakeovers(status, takeovers, outages);
+  };
+}
 
 /**
  * @param {Status} status
  * @param {Session} session
  */
-export function showCluster(status, session) {
+function showCluster(status, session) {
   const { nodes, trunks, majority } = status;
-  showHealth(...healthOf(status));
-
   const servers = nodes.filter((node) => node.server);
   const total = (/** @type {"calls" | "registrations"} */ field) => {
     const sum = (/** @type {boolean} */ working) => servers.reduce((n, node) => n + (works(node) === working ? node[field] : 0), 0);
@@ -74,32 +84,6 @@ function showSites({ sites = [], nodes }) {
       site.problem ?? "",
     ];
   }), "");
-}
-
-/** @param {ClusterNode} node */
-export const works = (node) => node.alive && Boolean(node.incarnation) && node.self?.serving !== false;
-
-/**
- * @param {Status} status
- * @returns {[tone: string, text: string]}
- */
-function healthOf({ nodes, majority, troubles }) {
-  const names = (/** @type {(node: ClusterNode) => unknown} */ wanted) => nodes.filter(wanted).map((node) => node.name).join(", ");
-  const down = names((node) => !node.alive);
-  const waiting = names((node) => node.state === "waiting" || node.self?.waiting);
-  if (!majority) return ["bad", "No majority"];
-  if (!nodes.some(works)) return ["bad", "No server works"];
-  if (down) return ["warn", `Down: ${down}`];
-  if (waiting) return ["warn", `Waiting: ${waiting}`];
-  return troubles?.length ? ["warn", "All nodes up, with troubles"] : ["good", "All nodes up"];
-}
-
-/**
- * @param {string} tone
- * @param {string} text
- */
-export function showHealth(tone, text) {
-  update(find("#health"), [element("span", `pill ${tone}`, text)]);
 }
 
 /** @param {ClusterNode} node */

@@ -29,6 +29,16 @@ export function button(label, action, className = "") {
 }
 
 /**
+ * Leads to a view.
+ * @param {string} label
+ * @param {...string} place The view's path, and its arguments.
+ */
+export const link = (label, ...place) => Object.assign(element("a", "", label), { href: `#/${place.map(encodeURIComponent).join("/")}` });
+
+/** @param {string} selector */
+export const copyOfTemplate = (selector) => /** @type {HTMLTemplateElement} */ (find(selector)).content.cloneNode(true);
+
+/**
  * @param {string} className
  * @param {number} share From 0 to 1.
  */

@@ -1,9 +1,8 @@
 // @ts-check
 import { Refusal, request } from "./api.js";
-import { callsAreDue, hideCalls, showCalls, watchSearch } from "./calls.js";
-import { notKnown, showCluster, showHealth } from "./cluster.js";
 import { element, find, update } from "./dom.js";
-import { showTakeovers } from "./takeovers.js";
+import { readState } from "./health.js";
+import { openView } from "./navigation.js";
 
 /** @typedef {import("./api.js").Session} Session */
 
@@ -28,46 +27,24 @@ function signOut() {
   location.reload();
 }
 
-/**
- * @param {Session} session
- * @returns {Promise<boolean>} Whether the store has a majority.
- */
-async function refreshCluster(session) {
-  /** @type {import("./cluster.js").Status} */
-  const status = await request("status");
-  showCluster(status, session);
-  const addresses = status.nodes.flatMap((node) => node.addresses).map((ip) => (ip.includes(":") ? `[${ip}]` : ip));
-  localStorage.setItem("addresses", addresses.join(" ")); // For the phone, which has no token.
-  notices.warnings = status.warnings ?? [];
-  if (status.majority) {
-    const list = async (/** @type {string} */ path) => (await request(path, { limit: "5000" })).items;
-    showTakeovers(status, await list("takeovers"), status.level > 0 ? await list("outages") : undefined);
-  } else {
-    update(find("#takeovers"), [element("p", "faint", notKnown)]);
-  }
-  return status.majority;
-}
+/** @param {import("./health.js").Health} [health] */
+const showHealth = (health) => update(find("#health"), health ? [element("span", `pill ${health[0]}`, health[1])] : []);
 
-/** Is refreshCluster for a tenant. */
-async function refreshService() {
-  /** @type {{majority: boolean, serving: boolean}} */
-  const { majority, serving } = await request("service");
-  notices.warnings = serving ? [] : [majority ? "The service is down: no call has audio, and none can be made." : "The service may be down: its store does not answer."];
-  if (serving) update(find("#health"), []);
-  else showHealth("bad", "No service");
-  return majority;
-}
+/** @type {import("./views.js").Refresh | void} */
+let refreshView;
 
 /** @param {Session} session */
 async function refresh(session) {
-  if (!(await (session.grant.tenant ? refreshService() : refreshCluster(session)))) return hideCalls(notKnown);
-  if (callsAreDue()) await showCalls(session);
+  const state = await readState(session.grant);
+  notices.warnings = state.warnings;
+  showHealth(state.health);
+  await refreshView?.(state);
 }
 
 /** @param {string} why */
 function showOutOfDate(why) {
   notices.refresh = `What you see is out of date: ${why}.`;
-  showHealth("bad", "No answer");
+  showHealth(["bad", "No answer"]);
   showNotices();
 }
 
@@ -85,8 +62,16 @@ async function run(grant) {
   find("#who").textContent = [grant.name, grant.tenant, grant.read_only && "read-only"].filter(Boolean).join(" · ");
   find("#sign-in").hidden = true;
   find("main").hidden = find("#sign-out").hidden = false;
-  if (grant.tenant) document.querySelectorAll(".cluster").forEach((part) => part.remove());
-  watchSearch(session);
+  let wake = () => {};
+  const navigate = () => session.act(async () => {
+    const address = location.hash;
+    refreshView = undefined;
+    const opened = await openView(session);
+    if (address === location.hash) refreshView = opened;
+    wake();
+  });
+  addEventListener("hashchange", navigate);
+  await navigate();
   for (;;) {
     const overdue = setTimeout(() => showOutOfDate("the node has not answered yet"), overdueMS);
     try {
@@ -99,7 +84,7 @@ async function run(grant) {
       clearTimeout(overdue);
     }
     showNotices();
-    await new Promise((resolve) => setTimeout(resolve, refreshMS));
+    await new Promise((resolve) => setTimeout((wake = () => resolve(0)), refreshMS));
   }
 }
 
@@ -121,7 +106,9 @@ find("#sign-in").onsubmit = (event) => {
   event.preventDefault();
   signIn(/** @type {HTMLInputElement} */ (find("#token")).value.trim());
 };
-window.onhashchange = () => location.reload();
-const given = location.hash.slice(1);
-history.replaceState(null, "", location.pathname);
+// The address may begin with a token: #TOKEN/PATH.
+const tokenInAddress = () => location.hash.slice(1).split("/")[0];
+addEventListener("hashchange", () => tokenInAddress() && location.reload());
+const given = tokenInAddress();
+history.replaceState(null, "", location.pathname + location.hash.replace(given, ""));
 signIn(given || sessionStorage.getItem("token"));

@@ -1,6 +1,6 @@
 // @ts-check
-import { works } from "./cluster.js";
 import { bar, dateTime, element, find, plural, update } from "./dom.js";
+import { works } from "./health.js";
 
 /**
  * One survivor's account, with times on that survivor's clock.

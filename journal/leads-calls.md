@@ -19,7 +19,7 @@
 | A74: audio that is 1 s old as a cut ends. | On real nodes, left a server's ARP request unanswered for 0.6 s. | It repeats: 52 packets came together after 1.03 s, and one with `unres_qlen_bytes` at 0. The relay sent each on time, and the kernel held them for ARP, as any router does. The gate comes after that queue, so none leaves past the lease. It is [an open bug](bugs/audio-waits-for-arp.md). |
 | A76: a new INVITE gets 481 after a takeover. | Read every place that gives 481. The run itself is not kept. | The last release gave it to a copy of an INVITE whose call was over. That [now gets 503](bugs/calls-carriers-retry-gets-481.md). No other 481 can answer a first INVITE, but for one with `Replaces` or a callback's. |
 | A caller behind NAT that cancelled and answered 491 left a carrier's leg up for 70 s. | Read the two such calls in the run's history, then tests. | [A bug](bugs/caller-behind-nat-misses-its-200.md), fixed. |
-| A run with fixed addresses had silences of up to 8 s. | Listed all 22 over 5 s, with their ends' addresses. | No new bug. In each, one end was a phone behind NAT with a single flow, on the address that died. Its audio came back only after that address had, which is what [the manual says](../docs/reference/addresses.md#which-phones-each-mode-protects) of such phones. |
+| A run with fixed addresses had silences of up to 8 s. | Listed all 22 over 5 s, with their ends' addresses. | No new bug. In each, one end was a phone behind NAT with a single flow, on the address that died. Its audio came back only after that address had, which is what [the manual says](../docs/addresses.md#which-phones-each-mode-protects) of such phones. |
 | An end with five SSRCs heard nothing for 0.5 s in a fixed drain. | Read the way of a grant, then six drains in the lab with SRTP on every phone. | Two bugs, fixed: [the first](bugs/srtp-ask-waits-for-sweep.md) and [the second](bugs/srtp-new-ssrc-when-peer-moves.md). The lab also showed [a third](bugs/ringing-caller-left-on-dead-fixed-address.md). |
 | A fixed drain ignores `reinvites_per_s`. | Read the manual and the brief, then a test. | [A bug](bugs/fixed-drain-ignores-carriers-rate.md), fixed. |
 | A phone with two flows answers over one that has been cut in silence, and the call rings on. | `TestPhoneThatAnswersOverASilentFlowIsClearedOverItsSecond`. | It does ring on. A phone sends its answer only the way that the INVITE came (RFC 3261 §18.2.2), so no server gets it. When the call ends, the phone is cleared over its second flow, and nothing is billed. |

@@ -1272,6 +1272,21 @@ components:
       required:
         - items
       type: object
+    PageTarget:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Target"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageTenant:
       additionalProperties: false
       properties:
@@ -2161,6 +2176,26 @@ components:
         - lease_ns
         - unheard_ns
       type: object
+    Target:
+      additionalProperties: false
+      properties:
+        destination:
+          type: string
+        kind:
+          enum:
+            - phone
+            - group
+            - menu
+            - queue
+            - room
+            - mailbox
+          type: string
+        name:
+          type: string
+      required:
+        - destination
+        - kind
+      type: object
     Tenant:
       additionalProperties: false
       properties:
@@ -2316,11 +2351,6 @@ components:
           type: string
         greeting:
           type: string
-        greeting_wav:
-          contentEncoding: base64
-          description: A WAV file in base64, which becomes the greeting.
-          type: string
-          writeOnly: true
         hours:
           $ref: "#/components/schemas/Hours"
         keys:
@@ -3283,6 +3313,16 @@ paths:
       description: Not for a tenant's token.
       operationId: delete-v1-emergency-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -3320,6 +3360,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/Emergency"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -3333,6 +3382,16 @@ paths:
       description: Not for a tenant's token.
       operationId: patch-v1-emergency-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -3365,6 +3424,16 @@ paths:
       description: Not for a tenant's token.
       operationId: put-v1-emergency-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -3996,6 +4065,16 @@ paths:
       description: Not for a tenant's token.
       operationId: delete-v1-numbers-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -4033,6 +4112,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/NumberRow"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -4046,6 +4134,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: patch-v1-numbers-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -4078,6 +4176,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-numbers-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -5020,6 +5128,16 @@ paths:
       description: Not for a tenant's token.
       operationId: delete-v1-routes-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - explode: false
           in: query
           name: tenant
@@ -5067,6 +5185,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/Route"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -5080,6 +5207,16 @@ paths:
       description: Not for a tenant's token.
       operationId: patch-v1-routes-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - explode: false
           in: query
           name: tenant
@@ -5117,6 +5254,16 @@ paths:
       description: Not for a tenant's token.
       operationId: put-v1-routes-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - explode: false
           in: query
           name: tenant
@@ -5426,6 +5573,16 @@ paths:
       description: Not for a tenant's token.
       operationId: delete-v1-tenants-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -5463,6 +5620,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/Tenant"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -5473,9 +5639,19 @@ paths:
         - token: []
       summary: Get one tenant
     patch:
-      description: Not for a tenant's token.
+      description: A tenant's token sees only that tenant.
       operationId: patch-v1-tenants-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -5508,6 +5684,16 @@ paths:
       description: Not for a tenant's token.
       operationId: put-v1-tenants-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -5602,11 +5788,77 @@ paths:
       security:
         - token: []
       summary: Log an agent in or out, pause it, or end its wrap-up
+  /v1/tenants/{tenant}/destinations:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-destinations
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - description: Part of the destination or of its name.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the destination or of its name.
+            type: string
+        - description: Describe these destinations, in place of a search.
+          explode: false
+          in: query
+          name: only
+          schema:
+            description: Describe these destinations, in place of a search.
+            items:
+              type: string
+            maxItems: 200
+            type:
+              - array
+              - "null"
+        - description: How many of each kind a search gives.
+          explode: false
+          in: query
+          name: each
+          schema:
+            default: 8
+            description: How many of each kind a search gives.
+            format: int64
+            maximum: 100
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTarget"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Find a tenant's extensions and mailboxes
   /v1/tenants/{tenant}/groups/{name}:
     delete:
       description: A tenant's token sees only that tenant.
       operationId: delete-v1-tenants-by-tenant-groups-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -5654,6 +5906,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/TenantGroup"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -5667,6 +5928,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: patch-v1-tenants-by-tenant-groups-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -5704,6 +5975,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-groups-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -5925,6 +6206,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: delete-v1-tenants-by-tenant-menus-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -5972,6 +6263,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/TenantMenu"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -5985,6 +6285,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: patch-v1-tenants-by-tenant-menus-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6022,6 +6332,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-menus-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6059,6 +6379,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: delete-v1-tenants-by-tenant-parking-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6106,6 +6436,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/TenantParking"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -6119,6 +6458,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: patch-v1-tenants-by-tenant-parking-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6156,6 +6505,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-parking-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6193,6 +6552,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: delete-v1-tenants-by-tenant-phones-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6240,6 +6609,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/TenantPhone"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -6253,6 +6631,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: patch-v1-tenants-by-tenant-phones-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6290,6 +6678,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-phones-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6327,6 +6725,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: delete-v1-tenants-by-tenant-queues-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6374,6 +6782,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/TenantQueue"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -6387,6 +6804,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: patch-v1-tenants-by-tenant-queues-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6424,6 +6851,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-queues-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6539,6 +6976,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: delete-v1-tenants-by-tenant-rooms-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6586,6 +7033,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/TenantRoom"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -6599,6 +7055,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: patch-v1-tenants-by-tenant-rooms-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6636,6 +7102,16 @@ paths:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-rooms-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: tenant
           required: true
@@ -6814,6 +7290,46 @@ paths:
       security:
         - token: []
       summary: Mute or unmute a party
+  /v1/tenants/{tenant}/sounds/{name}:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: list-v1-tenants-by-tenant-sounds-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            audio/wav:
+              schema:
+                contentMediaType: application/octet-stream
+                format: binary
+                type: string
+          description: OK
+          headers:
+            Content-Disposition:
+              schema:
+                type: string
+            Content-Type:
+              schema:
+                type: string
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a tenant's music, prompt or menu's greeting as a WAV file
   /v1/token:
     get:
       description: A tenant's token sees only that tenant.
@@ -6983,6 +7499,16 @@ paths:
       description: Not for a tenant's token.
       operationId: delete-v1-trunks-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -7020,6 +7546,15 @@ paths:
               schema:
                 $ref: "#/components/schemas/Trunk"
           description: OK
+          headers:
+            ETag:
+              schema:
+                description: For the If-Match of a write.
+                type: string
+            Stayline-Secrets:
+              schema:
+                description: The fields, separated by commas, in which it has a password or PIN.
+                type: string
         default:
           content:
             application/problem+json:
@@ -7033,6 +7568,16 @@ paths:
       description: Not for a tenant's token.
       operationId: patch-v1-trunks-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true
@@ -7065,6 +7610,16 @@ paths:
       description: Not for a tenant's token.
       operationId: put-v1-trunks-by-name
       parameters:
+        - description: The ETag of a GET. The answer is 412 if the thing has changed since.
+          in: header
+          name: If-Match
+          schema:
+            type: string
+        - description: With *, the answer is 412 if the thing exists.
+          in: header
+          name: If-None-Match
+          schema:
+            type: string
         - in: path
           name: name
           required: true

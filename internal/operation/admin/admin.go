@@ -106,7 +106,7 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	}
 	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others}
 	s.history = &historyAPI{Store: cfg.Store, Ledger: cfg.Ledger}
-	s.provisioning = &provisioningAPI{Records: cfg.Records, Store: cfg.Store, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued, upgrade: s.upgrade}
+	s.provisioning = &provisioningAPI{Secret: cfg.Secret, Records: cfg.Records, Store: cfg.Store, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued, upgrade: s.upgrade}
 	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others, provisioning: s.provisioning}
 	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
 	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning, upgrade: s.upgrade}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,6 +17,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/keys"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
@@ -68,6 +70,7 @@ func decodeBody(data []byte, into any) error {
 
 // provisioningAPI reads and changes the provisioning.
 type provisioningAPI struct {
+	Secret       keys.Secret
 	Store        store.Client
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
@@ -92,7 +95,7 @@ func (s *provisioningAPI) change(ctx context.Context, in *changeInput) (api.Chan
 		return api.Changed{}, err
 	}
 	request, err := in.request(grantOf(ctx))
-	if err != nil {
+	if err = cmp.Or(err, takeUploads(&in.Body.File)); err != nil {
 		return api.Changed{}, err
 	}
 	return s.apply(ctx, in.Body, provision.Options{Request: request, DryRun: in.DryRun, Progress: progress})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 
 	jsonpatch "github.com/evanphx/json-patch/v5"
@@ -49,6 +50,9 @@ func (p mergePatch) cleared() (fields []string) {
 	return fields
 }
 
+// tenantsOwnSettings are the fields of a tenant that its token may patch.
+var tenantsOwnSettings = []string{"night", "music"}
+
 var errChangedMeanwhile = errors.New("the thing was changed meanwhile")
 
 // patch starts again if another change reaches the thing first, so that neither is lost.
@@ -57,12 +61,21 @@ func (c collection[T]) patch(ctx context.Context, ref directory.Ref, given merge
 	if err != nil {
 		return api.Changed{}, refuse(http.StatusUnprocessableEntity, "nothing was changed: %v", err)
 	}
+	for field := range patch {
+		if c.kind == directory.KindTenant && grantOf(ctx).Tenant != "" && !slices.Contains(tenantsOwnSettings, field) {
+			return api.Changed{}, forbid(directory.ReservedError{Field: field, Message: fmt.Sprintf("only the operator can change a tenant's %.40s", field)})
+		}
+	}
 	for {
-		before, err := c.get(ctx, ref)
+		snapshot, err := c.latest(ctx)
 		if err != nil {
 			return api.Changed{}, err
 		}
-		after, err := merge(before, patch)
+		before, err := find(ctx, snapshot, ref)
+		if err != nil {
+			return api.Changed{}, err
+		}
+		after, err := merge(before.(T), patch)
 		if err != nil {
 			return api.Changed{}, refuse(http.StatusUnprocessableEntity, "nothing was changed: %v", err)
 		}

@@ -48,6 +48,8 @@ type route struct {
 	access  access
 	timeout time.Duration // requestTimeout if 0; none if negative.
 	maxBody int64         // 1 MiB if 0.
+	// conditional operations take If-Match and If-None-Match.
+	conditional bool
 }
 
 type (
@@ -122,6 +124,9 @@ func register[In, Out any](r router, route route, operation func(context.Context
 	}
 	if route.access != anyone {
 		described.Security = []map[string][]string{{"token": {}}}
+	}
+	if route.conditional {
+		takePreconditions(&described)
 	}
 	huma.Register(r.api, described, func(ctx context.Context, in *In) (*Out, error) {
 		if revoked(ctx) { // While the body was being read.

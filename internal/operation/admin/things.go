@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"regexp"
+	"strings"
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
@@ -24,6 +25,9 @@ type collection[T any] struct {
 }
 
 func provisioningRoutes(r router, s *provisioningAPI) {
+	handle(r, route{pattern: "GET /v1/tenants/{tenant}/destinations", summary: "Find a tenant's extensions and mailboxes", access: tenants}, s.listDestinations)
+	register(r, route{pattern: "GET /v1/tenants/{tenant}/sounds/{name}", summary: "Get a tenant's music, prompt or menu's greeting as a WAV file", access: tenants, timeout: soundTimeout}, s.getSound)
+	answersWAV(r, "/v1/tenants/{tenant}/sounds/{name}")
 	addCollection[TopLevel, putTopLevel[directory.Tenant], putTopLevel[mergePatch]](r, collection[directory.Tenant]{s, directory.KindTenant, "tenants", tenants, operators,
 		func(ref directory.Ref, t directory.Tenant) (directory.File, error) {
 			err := agree(&t.Name, ref.Name)
@@ -40,15 +44,9 @@ func provisioningRoutes(r router, s *provisioningAPI) {
 			return directory.File{Tenants: []directory.Tenant{{Name: g.Tenant, Groups: []directory.Group{g.Group}}}}, err
 		}})
 	addCollection[InTenant, putInTenant[directory.TenantMenu], putInTenant[mergePatch]](r, collection[directory.TenantMenu]{s, directory.KindMenu, "menus", tenants, tenants,
-		func(ref directory.Ref, m directory.TenantMenu) (file directory.File, err error) {
-			if m.GreetingWAV != nil {
-				if m.Greeting, err = file.AddSound(m.GreetingWAV); err != nil {
-					return file, refuse(http.StatusUnprocessableEntity, "cannot use greeting_wav: %v", err)
-				}
-			}
-			err = cmp.Or(agree(&m.Extension, ref.Name), agree(&m.Tenant, ref.Tenant))
-			file.Tenants = []directory.Tenant{{Name: m.Tenant, Menus: []directory.Menu{m.Menu}}}
-			return file, err
+		func(ref directory.Ref, m directory.TenantMenu) (directory.File, error) {
+			err := cmp.Or(agree(&m.Extension, ref.Name), agree(&m.Tenant, ref.Tenant))
+			return directory.File{Tenants: []directory.Tenant{{Name: m.Tenant, Menus: []directory.Menu{m.Menu}}}}, err
 		}})
 	addCollection[InTenant, putInTenant[directory.TenantQueue], putInTenant[mergePatch]](r, collection[directory.TenantQueue]{s, directory.KindQueue, "queues", tenants, tenants,
 		func(ref directory.Ref, q directory.TenantQueue) (directory.File, error) {
@@ -158,17 +156,21 @@ func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any
 		return directory.Ref{Kind: c.kind, Tenant: tenant, Name: name}
 	}
 	var maxBody int64
-	if c.kind == directory.KindMenu {
+	if c.kind == directory.KindMenu || c.kind == directory.KindQueue || c.kind == directory.KindTenant {
 		maxBody = maxGreetingBytes
 	}
+	patchers := c.writers
+	if c.kind == directory.KindTenant { // See tenantsOwnSettings.
+		patchers = tenants
+	}
 	handle(r, route{pattern: "GET /v1/" + c.plural, summary: "List " + c.plural, access: c.readers}, c.list)
-	handle(r, route{pattern: "GET " + path, summary: "Get one " + one, access: c.readers},
-		func(ctx context.Context, in *L) (T, error) { return c.get(ctx, ref(*in)) })
-	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers, maxBody: maxBody},
+	register(r, route{pattern: "GET " + path, summary: "Get one " + one, access: c.readers},
+		func(ctx context.Context, in *L) (*tagged[T], error) { return c.get(ctx, ref(*in)) })
+	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers, maxBody: maxBody, conditional: true},
 		func(ctx context.Context, in *Put) (api.Changed, error) {
 			return c.put(ctx, ref(*in), (*in).thing(), nil, func(*directory.Snapshot) error { return nil })
 		})
-	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: c.writers, maxBody: maxBody},
+	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: patchers, maxBody: maxBody, conditional: true},
 		func(ctx context.Context, in *Patch) (api.Changed, error) {
 			return c.patch(ctx, ref(*in), (*in).thing())
 		})
@@ -176,7 +178,7 @@ func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any
 	if c.kind == directory.KindNumber { // Only the operator adds and removes numbers.
 		deleters = operators
 	}
-	handle(r, route{pattern: "DELETE " + path, summary: "Delete one " + one, access: deleters},
+	handle(r, route{pattern: "DELETE " + path, summary: "Delete one " + one, access: deleters, conditional: true},
 		func(ctx context.Context, in *L) (api.Changed, error) { return c.delete(ctx, ref(*in)) })
 }
 
@@ -198,7 +200,7 @@ func (c collection[T]) list(ctx context.Context, in *thingsInput) (api.Page[T], 
 		return page, err
 	}
 	for ref := range snapshot.Refs(c.kind, tenant, after) {
-		if !in.Search.in(ref.Name) {
+		if !in.Search.in(ref.Name) && !in.Search.in(snapshot.Title(ref)) {
 			continue
 		}
 		if len(page.Items) == in.Limit {
@@ -237,42 +239,41 @@ func find(ctx context.Context, snapshot *directory.Snapshot, ref directory.Ref) 
 	return thing, nil
 }
 
-func (c collection[T]) get(ctx context.Context, ref directory.Ref) (thing T, err error) {
+type tagged[T any] struct {
+	ETag    string `header:"ETag" doc:"For the If-Match of a write."`
+	Secrets string `header:"Stayline-Secrets" doc:"The fields, separated by commas, in which it has a password or PIN."`
+	Body    T
+}
+
+func (c collection[T]) get(ctx context.Context, ref directory.Ref) (*tagged[T], error) {
 	snapshot, err := c.latest(ctx)
 	if err != nil {
-		return thing, err
+		return nil, err
 	}
 	found, err := find(ctx, snapshot, ref)
 	if err != nil {
-		return thing, err
+		return nil, err
 	}
-	return shownTo(ctx, found).(T), nil
+	answer := &tagged[T]{ETag: c.entityTag(snapshot, ref), Body: shownTo(ctx, found).(T)}
+	if ref.Kind != directory.KindTenant || grantOf(ctx).Tenant == "" { // Webhooks are the operator's.
+		answer.Secrets = strings.Join(snapshot.Secrets(ref), ",")
+	}
+	return answer, nil
 }
 
 // wrapping is the part of a problem's path that put added around the request's body.
 var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers|menus|queues|rooms)\.0|\.parking)?`)
 
 // put replaces the thing, unless the condition refuses the version that it would change.
-func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, cleared []string, condition func(*directory.Snapshot) error) (api.Changed, error) {
+func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, cleared []string, condition func(*directory.Snapshot) error) (changed api.Changed, _ error) {
 	file, err := c.file(ref, thing)
-	if err != nil {
-		return api.Changed{}, err
+	if err = cmp.Or(err, takeUploads(&file)); err == nil {
+		change := directory.Change{File: file, Cleared: cleared, MoveNumbers: ref.Kind == directory.KindNumber} // It names this one number and its tenant.
+		changed, err = c.apply(ctx, change, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
+			// The preconditions come last, or they would tell a tenant what another has.
+			return cmp.Or(condition(snapshot), mayPut(ctx, snapshot, ref, file), c.unchanged(ctx, snapshot, ref))
+		}})
 	}
-	change := directory.Change{File: file, Cleared: cleared, MoveNumbers: ref.Kind == directory.KindNumber} // It names this one number and its tenant.
-	changed, err := c.apply(ctx, change, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
-		if err := condition(snapshot); err != nil || ref.Kind == directory.KindTenant || len(file.Tenants) == 0 {
-			return err
-		}
-		if _, err := scope(ctx, file.Tenants[0].Name); err != nil {
-			return err
-		}
-		if grantOf(ctx).Tenant != "" {
-			if err := snapshot.SelfService(file.Tenants[0], file.Audio); err != nil {
-				return refuse(http.StatusForbidden, "%v", err)
-			}
-		}
-		return requireTenant(snapshot, file.Tenants[0].Name)
-	}})
 	if problems, ok := errors.AsType[directory.Problems](err); ok {
 		for i := range problems {
 			problems[i].Path = wrapping.ReplaceAllString(problems[i].Path, "body")
@@ -281,9 +282,35 @@ func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, clea
 	return changed, err
 }
 
+// mayPut refuses a file of one thing that the token may not give, or whose tenant is missing.
+func mayPut(ctx context.Context, snapshot *directory.Snapshot, ref directory.Ref, file directory.File) error {
+	bound := grantOf(ctx).Tenant != ""
+	if len(file.Tenants) == 0 || ref.Kind == directory.KindTenant && !bound {
+		return nil
+	}
+	tenant := file.Tenants[0]
+	if _, err := scope(ctx, tenant.Name); err != nil {
+		return err
+	}
+	if bound {
+		if err := snapshot.SelfService(tenant, file.Audio); err != nil {
+			return forbid(err)
+		}
+	}
+	return requireTenant(snapshot, tenant.Name)
+}
+
+func forbid(err error) error {
+	refusal := refuse(http.StatusForbidden, "%v", err)
+	if reserved, is := errors.AsType[directory.ReservedError](err); is {
+		refusal.Errors = []api.Cause{{Location: "body." + reserved.Field, Message: reserved.Message}}
+	}
+	return refusal
+}
+
 func (c collection[T]) delete(ctx context.Context, ref directory.Ref) (api.Changed, error) {
 	return c.apply(ctx, directory.Change{Delete: []directory.Ref{ref}}, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
 		_, err := find(ctx, snapshot, ref)
-		return err
+		return cmp.Or(err, c.unchanged(ctx, snapshot, ref))
 	}})
 }

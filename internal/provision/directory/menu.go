@@ -26,7 +26,6 @@ type Menu struct {
 type TenantMenu struct {
 	Tenant string `json:"tenant"`
 	Menu
-	GreetingWAV []byte `json:"greeting_wav,omitempty" writeOnly:"true" doc:"A WAV file in base64, which becomes the greeting."`
 }
 
 const (

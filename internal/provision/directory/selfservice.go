@@ -19,14 +19,21 @@ func (s *Snapshot) Owner(ref Ref) string {
 	return ref.Tenant
 }
 
+// ReservedError says that only the operator may give a field its value.
+type ReservedError struct{ Field, Message string }
+
+func (e ReservedError) Error() string { return e.Message }
+
 // SelfService refuses what a tenant must not give itself: a number, caller ID or sound that
 // is not its own, and a new destination that names a trunk or a host, and so avoids the operator's routes.
 func (s *Snapshot) SelfService(t Tenant, audio map[string]string) error {
 	for _, phone := range t.Phones {
 		old, _ := s.Phone(t.Name, phone.Extension)
-		for _, id := range [][2]string{{phone.CallerID, old.CallerID}, {phone.EmergencyCallerID, old.EmergencyCallerID}} {
-			if owner, _, _ := s.Number(id[0]); id[0] != "" && id[0] != id[1] && owner != t.Name {
-				return fmt.Errorf("the caller ID %s is not one of the tenant's numbers", id[0])
+		for _, id := range []struct{ field, wanted, old string }{
+			{"caller_id", phone.CallerID, old.CallerID}, {"emergency_caller_id", phone.EmergencyCallerID, old.EmergencyCallerID},
+		} {
+			if owner, _, _ := s.Number(id.wanted); id.wanted != "" && id.wanted != id.old && owner != t.Name {
+				return ReservedError{id.field, fmt.Sprintf("the caller ID %s is not one of the tenant's numbers", id.wanted)}
 			}
 		}
 		if err := onlyDialled(phone.destinations(), old.destinations()); err != nil {
@@ -71,7 +78,7 @@ func onlyDialled(wanted, old map[string]Destination) error {
 		kept := use{strings.TrimRight(field, "0123456789"), to}
 		_, isMailbox := to.Mailbox()
 		if had[kept]--; had[kept] < 0 && !isMailbox && strings.Contains(string(to), ":") {
-			return fmt.Errorf("only the operator can point to %s", to)
+			return ReservedError{field, fmt.Sprintf("only the operator can point to %s", to)}
 		}
 	}
 	return nil

@@ -51,7 +51,7 @@ The judge's limit of 250 ms now applies only during the run. It gained a rule th
 
 **The first seeds could not see a double claim.** With the ledger's check of holds taken out, 40 seeds passed: callers joined one after another, so all dispatchers agreed. `TestQueueRaceSeeds` has callers of different priorities dial at once across distant sites, and 8 of 100 seeds then failed.
 
-**Two leads on bills.** Agents ring for longer than any earlier story's phones, which showed [a needless doubt](bugs/wrong-bills-in-rare-seeds.md#what-is-left).
+**Two leads on bills.** Agents ring for longer than any earlier story's phones, which showed [a needless doubt](bugs/wrong-bills-in-rare-seeds.md#the-last-five-seeds).
 And 3 of 600 seeds with fixed addresses and sites 120 ms apart billed a caller 1 to 3 s short. In the two that were traced, its ACK waited behind saves of 480 ms, and was lost with the site. None of those 600 does so without the needless save.
 
 Of 2,400 fresh seeds, none broke a promise of queues, and four failed on bills. Two were an agent's own `*24` call, billed short because its ACK waited behind the same kind of save, and they pass without it.

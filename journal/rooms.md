@@ -56,10 +56,6 @@ A converted call is a mix of two. Adding Opus to every offer would change ordina
 
 Listings hid a room's PINs from the start, but the plain export has its own list of what to hide, and showed them. The API's test found that.
 
-## Open
-
-Seed 890 of `TestRoomSeeds` gives a right bill with a needless doubt of 2.9 s. Each save took 480 ms there, the BYE had no answer after 1.6 s and four saves, and then its site was lost.
-
 ## A large room through a site's loss
 
 `large-room` passed its one run, with seed 1, on six cores of a busy machine. It had 337 parties in rooms, and 50 supervisors who whispered 65 times. The worst gap was 70 ms in the drain, and 285 in the site's loss.

@@ -37,4 +37,4 @@ The verdicts come from reading. No lab scenario was run again, and the lab's net
 ## Removed
 
 The queue seeds skipped a seed whose first failure was a needless doubt on a leg (54d6dad2). The pattern did not ask whether the callee rang through a fault, and it hid the seed's later bills.
-Of four seeds in 1,200 that it matched, one had [another cause](bugs/wrong-bills-in-rare-seeds.md#what-is-left).
+Of four seeds in 1,200 that it matched, one had [another cause](bugs/wrong-bills-in-rare-seeds.md#the-last-five-seeds).

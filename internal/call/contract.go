@@ -229,6 +229,8 @@ type Scope string
 type Effects struct {
 	// Save stores the call before anything else happens. The first save admits it.
 	Save bool
+	// Deferrable says that the step does nothing but save, if that, so the save of one that follows at once may stand for its own.
+	Deferrable bool
 	// SaveSoon stores it within a second, and nothing waits for that.
 	SaveSoon bool
 	// Count asks for a Counted after the save.
@@ -253,6 +255,11 @@ type Effects struct {
 	// Notes are committed in the same write too, once, and imply Save. They can hold nothing. NoteRefused follows each that fails.
 	Notes    []notes.Txn
 	Requests []Request
+}
+
+func (e *Effects) onlySaves() bool {
+	lists := len(e.Send) + len(e.Locate) + len(e.Resolve) + len(e.Allocate) + len(e.Ask) + len(e.Stays) + len(e.Notes) + len(e.Requests)
+	return lists == 0 && !e.Count && !e.Done && !e.Yields && e.Record == nil && e.Txn == nil && e.Join == ""
 }
 
 // Request is for a service beside the call. The owner passes it on without looking inside, and gives the call the event that

@@ -227,6 +227,7 @@ func (s *step) effects() Effects {
 	out.Save, out.SaveSoon, out.Done = saving == leg.SaveFirst, saving == leg.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil
 	out.Send, out.Locate, out.Resolve, out.Allocate, out.Ask = s.Messages, s.Phones, s.Hosts, s.Allocations, s.Reports
 	out.Stays = s.Stays
+	out.Deferrable = out.onlySaves() && s.unmade == nil && s.referredAt.IsZero() // Those last only until the next step.
 	return out
 }
 

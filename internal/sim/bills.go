@@ -273,9 +273,9 @@ func (j *judge) timeToSave(e *end, at time.Duration) time.Duration {
 	slow := slices.ContainsFunc(w.holdUps, func(began time.Duration) bool { return (began - at).Abs() < lateCommit }) ||
 		slices.ContainsFunc(w.faults.blows, func(b *blow) bool { return b.from < at && at < b.to })
 	if slow || j.lostCopy("ACK", e) {
-		return unsavedTime
+		return max(unsavedTime, 2*w.plan.farSave())
 	}
-	return e.party.rtt + listenEvery
+	return max(e.party.rtt+listenEvery, 2*w.plan.farSave()) // Another save may have just begun.
 }
 
 // lostCopy reports whether the network has lost a request of the end's dialog.

@@ -292,6 +292,9 @@ func (f *faults) drain(n *node, in *incarnation, downFor time.Duration) {
 			f.repair(500*time.Millisecond, func() {
 				if !in.loop.ended {
 					f.world.note("%s is drained and stops", in)
+					for ip := range in.held { // No other server could take them.
+						f.world.judge.noteUnserved(ip)
+					}
 					in.leave()
 					n.crash()
 					f.repair(downFor, n.restart)

@@ -35,3 +35,13 @@ func TestEveryStepOfAQueue(t *testing.T) {
 	}
 	strikeEveryStep(t, Plan{Queues: true}, stories)
 }
+
+func TestSeedsThatOnceGaveANeedlessDoubt(t *testing.T) {
+	replaySeeds(t, DrawQueues, map[string][]uint64{"a server's only target ignored OPTIONS": {272}})
+	replaySeeds(t, DrawRooms, map[string][]uint64{"a BYE waited out four saves": {890}})
+}
+
+func TestSeedsThatWereOnceMisjudged(t *testing.T) {
+	replaySeeds(t, Draw, map[string][]uint64{"a drained server stopped with addresses that nobody could take": {31041749}})
+	replaySeeds(t, DrawQueueRaces, map[string][]uint64{"a site was lost before a caller's ACK could be saved": {744}})
+}

@@ -36,6 +36,10 @@ func (n *node) way(to *node) time.Duration {
 	return n.world.plan.SiteRTT / 2
 }
 
+// farSave is the longest that the distance makes a save take: a round trip to the leader and one to a follower, for the
+// batch under way and then for its own.
+func (p Plan) farSave() time.Duration { return 4 * p.SiteRTT }
+
 // site returns the node and the others in its site.
 func (n *node) site() []*node {
 	return slices.DeleteFunc(slices.Clone(n.world.nodes), func(other *node) bool { return other.place.Site != n.place.Site })

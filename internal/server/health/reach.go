@@ -197,7 +197,8 @@ func (r *Reach) Probe() {
 	if doubts {
 		r.doubtedAt = r.Now()
 	}
-	if urgent := doubts || answering == 0 && (bridging || asked); urgent || answering < manyHosts {
+	// One end that ignores OPTIONS is no reason for doubt, so others are asked before there is any.
+	if urgent := doubts || answering == 0 && (bridging || asked || len(r.unanswered) > 0); urgent || answering < manyHosts {
 		r.sampleTargets(urgent)
 	}
 	unproven := slices.ContainsFunc(r.targets, func(t *target) bool { return r.Unproven(t.flow.Local.Addr()) })

@@ -58,6 +58,20 @@ func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
 	return c.outcome(c.machine.Step(env, event), env.View.Level)
 }
 
+// stepOn takes the next step, whose save stands for the last one's too. An end's message would else wait out a save
+// for each event before it, and be lost with the server in that time.
+func (o *Owner) stepOn(c *hosted) step {
+	env := o.env(c)
+	o.flushTrace(c)
+	effects := c.machine.Step(env, c.begin())
+	effects.Save = true
+	return c.outcome(effects, env.View.Level)
+}
+
+func (c *hosted) hasMessage() bool {
+	return slices.ContainsFunc(c.queue, func(event call.Event) bool { _, is := event.(call.Received); return is })
+}
+
 // outcome works out all that carrying out the effects needs from the call's value.
 func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 	st := step{call: c, effects: effects, saves: effects.Save || effects.Txn != nil || effects.Notes != nil || effects.Record != nil || effects.Done && c.admitted()}
@@ -101,6 +115,8 @@ type step struct {
 func (o *Owner) apply(st step) {
 	switch {
 	case o.halt(st):
+	case st.saves && st.effects.Deferrable && st.call.admitted() && st.call.hasMessage():
+		o.apply(o.stepOn(st.call))
 	case st.saves && st.effects.Done:
 		o.remove(st)
 	case st.saves:

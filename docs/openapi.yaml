@@ -168,6 +168,8 @@ components:
           type:
             - array
             - "null"
+        exported:
+          type: boolean
         file:
           $ref: "#/components/schemas/File"
         move_numbers:
@@ -1531,12 +1533,18 @@ components:
           type: string
         caller_id:
           type: string
+        country_code:
+          type: string
+        do_not_disturb:
+          type: boolean
         domain:
           type: string
         emergency_caller_id:
           type: string
         extension:
           type: string
+        forward:
+          $ref: "#/components/schemas/Forward"
         ha1:
           type: string
         name:
@@ -1545,8 +1553,20 @@ components:
           type: string
         realm:
           type: string
+        record:
+          description: always, on_demand or never.
+          type: string
+        ring_s:
+          format: int64
+          type: integer
+        srtp:
+          type: boolean
         tenant:
           type: string
+        voicemail:
+          $ref: "#/components/schemas/Voicemail"
+        withhold:
+          type: boolean
       required:
         - tenant
         - domain

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,8 +17,13 @@ import (
 func init() {
 	imports := &cobra.Command{Use: "import", Short: "Add or update phones or numbers from CSV"}
 	root.AddCommand(imports)
-	changeCommand(imports, "phones FILE", "Columns: tenant,domain,extension,password; optional: auth_user, realm, ha1, name, caller_id, emergency_caller_id", source.Phones)
-	changeCommand(imports, "numbers FILE", "Columns: tenant,number,destination", source.Numbers)
+	var into source.Into
+	imports.PersistentFlags().StringVar(&into.Tenant, "tenant", "", "the tenant of all rows, for a file that has no column for it")
+	phones := changeCommand(imports, "phones FILE", "Columns: tenant,domain,extension,password; or an export of FreePBX, FusionPBX or 3CX", sheetReader(source.Phones, &into))
+	phones.Long = phones.Short + ", with --tenant.\nOptional columns: auth_user, realm, ha1, name, caller_id, emergency_caller_id."
+	phones.Flags().StringVar(&into.Domain, "domain", "", "the domain of a new tenant")
+	phones.Flags().StringVar(&into.CountryCode, "country-code", "", "the country code of a new tenant, such as 1 or 44")
+	changeCommand(imports, "numbers FILE", "Columns: tenant,number,destination", sheetReader(source.Numbers, &into))
 
 	var prune bool
 	changeCommand(root, "apply FILE", "Add or update tenants, phones, numbers, trunks and routes from YAML", func(path string) (*source.Source, error) {
@@ -47,6 +53,16 @@ func init() {
 		}).Flags().BoolVar(&complete, "with-secrets", false, "include phones' hashes, trunks' passwords and music, for an empty cluster")
 }
 
+func sheetReader(read func(string, []byte, source.Into) (*source.Source, error), into *source.Into) func(path string) (*source.Source, error) {
+	return func(path string) (*source.Source, error) {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, badInput(err)
+		}
+		return read(path, content, *into)
+	}
+}
+
 func changeCommand(parent *cobra.Command, use, short string, read func(path string) (*source.Source, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the difference, and change nothing")
@@ -58,6 +74,9 @@ func changeCommand(parent *cobra.Command, use, short string, read func(path stri
 			return err
 		}
 		file.Change.MoveNumbers = *move
+		if file.Format != "" {
+			cmd.PrintErrf("reading an export of %s\n", file.Format)
+		}
 		if len(file.Ignored) > 0 {
 			cmd.PrintErrf("ignoring the columns %q\n", file.Ignored)
 		}
@@ -68,6 +87,7 @@ func changeCommand(parent *cobra.Command, use, short string, read func(path stri
 		if err != nil {
 			return file.Explain(err)
 		}
+		changed.Warnings = append(file.Notes, changed.Warnings...)
 		for _, warning := range changed.Warnings {
 			cmd.PrintErrln("warning:", warning)
 		}

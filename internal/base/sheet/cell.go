@@ -56,6 +56,7 @@ func tidy(cell string, column Column) (string, error) {
 	switch {
 	case errorValue.MatchString(tidied):
 		return "", fmt.Errorf("%s holds a spreadsheet's error in place of its value; %s", column.Name, fix)
+	case column.Free && kept == nil:
 	case tidied == "0" && !column.Dialled, unmet.MatchString(tidied):
 		return "", fmt.Errorf("%s holds what a formula gives when it finds nothing; empty the cell, or write =\"…\" around it if it is right", column.Name)
 	case truth.MatchString(tidied):

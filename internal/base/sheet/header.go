@@ -12,13 +12,13 @@ import (
 
 // header is a row, taken as the names of columns.
 type header struct {
-	columns []Column
-	cells   []string // Up to the last that is not blank.
-	places  []int    // Of each of columns; -1 if it is missing.
-	found   int
+	Layout
+	cells  []string // Up to the last that is not blank.
+	places []int    // Of each of columns; -1 if it is missing.
+	found  int
 }
 
-func headerOf(cells []string, columns []Column) header {
+func headerOf(cells []string, layout Layout) header {
 	for len(cells) > 0 && trim(cells[len(cells)-1]) == "" {
 		cells = cells[:len(cells)-1]
 	}
@@ -26,8 +26,8 @@ func headerOf(cells []string, columns []Column) header {
 	for i, cell := range cells {
 		names[i] = columnName(cell)
 	}
-	h := header{columns: columns, cells: cells, places: make([]int, len(columns))}
-	for i, column := range columns {
+	h := header{Layout: layout, cells: cells, places: make([]int, len(layout.Columns))}
+	for i, column := range layout.Columns {
 		if h.places[i] = slices.Index(names, columnName(column.Name)); h.places[i] >= 0 {
 			h.found++
 		}
@@ -35,14 +35,30 @@ func headerOf(cells []string, columns []Column) header {
 	return h
 }
 
-// isComplete reports whether the row names every required column.
+// recognize takes a row as the header of the first layout, unless it lacks that one's first column and an export's fits as well.
+func recognize(cells []string, layouts []Layout) (h header, layout int) {
+	if h = headerOf(cells, layouts[0]); h.places[0] >= 0 {
+		return h, 0
+	}
+	for i, export := range layouts {
+		other := headerOf(cells, export)
+		for c, column := range export.Columns {
+			if other.places[c] >= 0 && other.found >= h.found && slices.Contains(export.Marks, column.Name) {
+				h, layout = other, i
+			}
+		}
+	}
+	return h, layout
+}
+
+// isComplete reports whether the row names every required column, and two at least.
 func (h header) isComplete() bool {
-	for i, column := range h.columns {
+	for i, column := range h.Columns {
 		if column.Required && h.places[i] < 0 {
 			return false
 		}
 	}
-	return true
+	return h.found >= 2
 }
 
 // plainValue matches what no column is called: a number, a host name, or a label such as "Tenant:".
@@ -59,7 +75,11 @@ func (h header) isFirst() bool {
 
 // givesWayTo tells the header of a joined sheet from a row of values, by the cells that h would read. Some of its columns may have
 // other names, and even all of them: it then has only words where the row above had a number or a host name.
-func (h header) givesWayTo(next header, above []string) bool {
+func (h header) givesWayTo(cells, above []string) bool {
+	if h.isExport() {
+		return !hasPlainValue(h.read(cells, true)) && headerOf(cells, h.Layout).isComplete()
+	}
+	next := headerOf(cells, h.Layout)
 	if next.isComplete() || next.found >= 3 {
 		return true
 	}
@@ -67,28 +87,28 @@ func (h header) givesWayTo(next header, above []string) bool {
 		return false
 	}
 	read := h.read(next.cells, false)
-	return headerOf(read, h.columns).found > 0 ||
+	return headerOf(read, h.Layout).found > 0 ||
 		hasPlainValue(h.read(above, true)) && !strings.ContainsFunc(strings.Join(read, ""), unicode.IsDigit)
 }
 
 // read returns those cells of a row that are not ignored.
 func (h header) read(cells []string, requiredOnly bool) (read []string) {
 	for i, place := range h.places {
-		if 0 <= place && place < len(cells) && (h.columns[i].Required || !requiredOnly) {
+		if 0 <= place && place < len(cells) && (h.Columns[i].Required || !requiredOnly) {
 			read = append(read, cells[place])
 		}
 	}
 	return read
 }
 
-// isFilledBy reports whether a row has a value for every required column, as a title has not.
+// isFilledBy reports whether a row has a value for every required column, and one past its first cell, as a title has not.
 func (h header) isFilledBy(cells []string) bool {
 	for i, place := range h.places {
-		if h.columns[i].Required && (place < 0 || place >= len(cells) || trim(cells[place]) == "") {
+		if h.Columns[i].Required && (place < 0 || place >= len(cells) || trim(cells[place]) == "") {
 			return false
 		}
 	}
-	return true
+	return len(cells) > 1 && !blank(cells[1:])
 }
 
 // isSpaced reports whether the names stand behind ", ", and so the values too.
@@ -100,20 +120,20 @@ func (h header) isSpaced() bool {
 func (h header) check() (ignored []string, err error) {
 	for place, cell := range h.cells {
 		name := columnName(cell)
-		like := slices.IndexFunc(h.columns, func(c Column) bool { return levenshtein.ComputeDistance(name, columnName(c.Name)) <= len(c.Name)/4 })
+		like := slices.IndexFunc(h.Columns, func(c Column) bool { return levenshtein.ComputeDistance(name, columnName(c.Name)) <= len(c.Name)/4 })
 		switch {
 		case name == "" || slices.Contains(h.places, place):
-		case like < 0:
+		case like < 0, h.isExport() && headerOf([]string{cell}, h.Layout).found == 0:
 			ignored = append(ignored, strings.TrimSpace(cell))
 		case h.places[like] >= 0:
-			return nil, fmt.Errorf("two columns could be %q; remove one", h.columns[like].Name)
+			return nil, fmt.Errorf("two columns could be %q; remove one", h.Columns[like].Name)
 		default:
-			return nil, fmt.Errorf("unknown column %q; did you mean %q?", cell, h.columns[like].Name)
+			return nil, fmt.Errorf("unknown column %q; did you mean %q?", cell, h.Columns[like].Name)
 		}
 	}
-	for i, column := range h.columns {
+	for i, column := range h.Columns {
 		if column.Required && h.places[i] < 0 {
-			return nil, fmt.Errorf("the column %q is missing from this row of names; the file needs %s", column.Name, requiredNames(h.columns))
+			return nil, fmt.Errorf("the column %q is missing from this row of names; the file needs %s", column.Name, requiredNames(h.Columns))
 		}
 	}
 	return ignored, nil

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
@@ -25,7 +24,18 @@ type Column struct {
 	Exact bool
 	// Dialled cells may be 0, which elsewhere is what a formula makes of an empty cell.
 	Dialled bool
+	// Free cells, such as switches and surnames, may look like anything but a formula's error.
+	Free bool
 }
+
+// Layout is one kind of file.
+type Layout struct {
+	Columns []Column
+	// Marks make it another program's export, which has one of these columns at least. Its rows are whole, and its names not misspelt.
+	Marks []string
+}
+
+func (l Layout) isExport() bool { return l.Marks != nil }
 
 // Table is a file's rows, with their cells in the order of the columns asked for.
 type Table struct {
@@ -33,7 +43,13 @@ type Table struct {
 	Rows    [][]string
 	Lines   []int    // Of each row.
 	Ignored []string // The columns that were not asked for.
+	Layout  int      // Which of those asked for the file has.
+
+	places [][]int // Of each row's columns in the file.
 }
+
+// Has tells a row's empty cell from one whose column the file lacks.
+func (t *Table) Has(row, column int) bool { return t.places[row][column] >= 0 }
 
 // At places a message at a row.
 func (t *Table) At(row int, message string) error { return t.mistake(t.Lines[row], "%s", message) }
@@ -42,13 +58,9 @@ func (t *Table) mistake(line int, format string, args ...any) error {
 	return &yamlfile.Error{File: t.Path, Line: line, Message: fmt.Sprintf(format, args...)}
 }
 
-// Read reads a file in UTF-8 or, with a byte-order mark, UTF-16.
-func Read(path string, columns []Column) (*Table, error) {
+// Read reads a file in UTF-8 or, with a byte-order mark, UTF-16. The layouts after the first are exports.
+func Read(path string, raw []byte, layouts ...Layout) (*Table, error) {
 	t := &Table{Path: path}
-	raw, err := os.ReadFile(path)
-	if err != nil {
-		return nil, t.mistake(0, "%v", errors.Unwrap(err))
-	}
 	if bytes.HasPrefix(raw, []byte("PK\x03\x04")) || bytes.HasPrefix(raw, []byte("\xd0\xcf\x11\xe0")) {
 		return nil, t.mistake(0, "this is a workbook or an archive; save it as CSV UTF-8")
 	}
@@ -64,40 +76,40 @@ func Read(path string, columns []Column) (*Table, error) {
 	if strings.Contains(text, `="`) {
 		text = bareFormula.ReplaceAllString(text, `$1"=""$2"""`)
 	}
-	reader, err := t.skipTitles(text, columns)
+	reader, err := t.skipTitles(text, layouts)
 	if err != nil {
 		return nil, err
 	}
-	return t, t.readRows(reader, columns)
+	return t, t.readRows(reader, layouts[t.Layout])
 }
 
 const maxTitleRows = 50
 
 // skipTitles returns a reader that stands before the first header, with the separator that names the most.
 // That passes over titles and Excel's "sep=;".
-func (t *Table) skipTitles(text string, columns []Column) (*csv.Reader, error) {
+func (t *Table) skipTitles(text string, layouts []Layout) (*csv.Reader, error) {
 	lines := strings.SplitN(text, "\n", maxTitleRows+1)
 	for skip := range min(len(lines), maxTitleRows) {
 		var best header
 		var separator rune
 		rest := strings.Join(lines[skip:], "\n") // A cell in quotes may go on in the next line.
 		for _, candidate := range ",;\t|" {
-			if h := headerOf(cellsOf(rest, candidate), columns); h.found > best.found {
-				best, separator = h, candidate
+			if h, layout := recognize(cellsOf(rest, candidate), layouts); h.found > best.found {
+				best, separator, t.Layout = h, candidate, layout
 			}
 		}
 		if lines[skip] == "" || !best.isFirst() {
 			continue
 		}
 		for i, title := range lines[:skip] {
-			if cells := cellsOf(title, separator); best.isFilledBy(cells) && headerOf(cells, columns).found < 2 {
+			if cells := cellsOf(title, separator); best.isFilledBy(cells) && headerOf(cells, best.Layout).found < 2 {
 				return nil, t.mistake(i+1, "this row stands above the names of the columns, in line %d; move it below them, or delete it if it is a title", skip+1)
 			}
 		}
 		// The reader passes over empty lines, and counts them.
 		return newReader(strings.Repeat("\n", skip)+rest, separator), nil
 	}
-	return nil, t.mistake(1, "no row names the columns; start the file with the line %s", requiredNames(columns))
+	return nil, t.mistake(1, "no row names the columns; start the file with the line %s", requiredNames(layouts[0].Columns))
 }
 
 func newReader(text string, separator rune) *csv.Reader {
@@ -115,7 +127,8 @@ func cellsOf(text string, separator rune) []string {
 }
 
 // readRows reads each row by the nearest header above it, since a file may be several sheets joined.
-func (t *Table) readRows(reader *csv.Reader, columns []Column) error {
+func (t *Table) readRows(reader *csv.Reader, layout Layout) error {
+	columns := layout.Columns
 	var h header
 	var above []string
 	for {
@@ -132,8 +145,8 @@ func (t *Table) readRows(reader *csv.Reader, columns []Column) error {
 		if blank(cells) {
 			continue
 		}
-		if next := headerOf(cells, columns); h.cells == nil || h.givesWayTo(next, above) {
-			h, above = next, nil
+		if h.cells == nil || h.givesWayTo(cells, above) {
+			h, above = headerOf(cells, layout), nil
 			ignored, err := h.check()
 			if err != nil {
 				return t.mistake(line, "%v", err)
@@ -145,6 +158,9 @@ func (t *Table) readRows(reader *csv.Reader, columns []Column) error {
 		if width := len(h.cells); len(cells) > width && !blank(cells[width:]) {
 			return t.mistake(line, "the row has more cells than the %d columns; put quotes around a cell that holds %q", width, reader.Comma)
 		}
+		if layout.isExport() && len(cells) <= slices.Max(h.places) {
+			return t.mistake(line, "the row has only %d cells for the %d columns; export the file again, or delete the row if it is a remark", len(cells), len(h.cells))
+		}
 		row := make([]string, len(columns))
 		for i, place := range h.places {
 			if place >= 0 && place < len(cells) {
@@ -153,6 +169,6 @@ func (t *Table) readRows(reader *csv.Reader, columns []Column) error {
 				}
 			}
 		}
-		t.Rows, t.Lines, above = append(t.Rows, row), append(t.Lines, line), cells
+		t.Rows, t.Lines, t.places, above = append(t.Rows, row), append(t.Lines, line), append(t.places, h.places), cells
 	}
 }

@@ -26,6 +26,9 @@ type Change struct {
 	// Phones and Numbers are rows of an import: they change only what they give.
 	Phones  []PhoneRow  `json:"phones,omitempty"`
 	Numbers []NumberRow `json:"numbers,omitempty"`
+	// Exported says that Phones come from another system's export. Their numbers may be in the national format, and
+	// a setting that cannot be used here is left out with a warning.
+	Exported bool `json:"exported,omitempty"`
 	// Settings come from phones, not through the API.
 	Settings []Setting `json:"-"`
 	// Delete removes things. A tenant takes all of its own with it.
@@ -34,7 +37,7 @@ type Change struct {
 	Cleared []string `json:"-"`
 }
 
-// PhoneRow adds a phone or changes its credentials, and creates its tenant if need be.
+// PhoneRow adds a phone or changes what it gives, and creates its tenant if need be.
 type PhoneRow struct {
 	Tenant    string `json:"tenant"`
 	Domain    string `json:"domain"`
@@ -47,6 +50,15 @@ type PhoneRow struct {
 
 	CallerID          string `json:"caller_id,omitempty"`
 	EmergencyCallerID string `json:"emergency_caller_id,omitempty"`
+
+	CountryCode  string     `json:"country_code,omitempty"` // The tenant's, as Domain is.
+	Withhold     bool       `json:"withhold,omitempty"`
+	DoNotDisturb bool       `json:"do_not_disturb,omitempty"`
+	SRTP         bool       `json:"srtp,omitempty"`
+	RingSeconds  int        `json:"ring_s,omitempty"`
+	Forward      *Forward   `json:"forward,omitempty"`
+	Voicemail    *Voicemail `json:"voicemail,omitempty" level:"2"`
+	Record       Recording  `json:"record,omitempty" level:"2" doc:"always, on_demand or never."`
 }
 
 // NumberRow is a public number with its tenant.
@@ -105,6 +117,10 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}}
 	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
 	e.file(change.File, change.Prune)
+	var omitted Remarks
+	if change.Exported {
+		change.Phones, omitted = e.adapt(change.Phones)
+	}
 	for i, row := range change.Phones {
 		e.phoneRow(place{list: "phones", index: i}, row)
 	}
@@ -151,7 +167,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		return nil, Diff{}, e.problems
 	}
 	diff := e.diff(next)
-	diff.Warnings = next.warnings(change, s)
+	diff.Warnings = append(omitted.Lines(), next.warnings(change, s)...)
 	return next, diff, nil
 }
 

@@ -5,16 +5,24 @@ import (
 	"strings"
 )
 
-func (e *edit) phoneRow(at place, row PhoneRow) {
-	domain := strings.ToLower(row.Domain)
+// tenantOf returns a row's tenant, which it creates if need be.
+func (e *edit) tenantOf(at place, row PhoneRow) Tenant {
 	tenant, named := e.tenants[row.Tenant]
 	if !named {
 		var exists bool
 		if tenant, exists = e.base.Tenant(row.Tenant); !exists {
-			tenant.Name = row.Tenant
+			tenant.Name, tenant.CountryCode = row.Tenant, row.CountryCode
 		}
-		tenant.Domain = cmp.Or(tenant.Domain, domain)
+		tenant.Domain = cmp.Or(tenant.Domain, strings.ToLower(row.Domain))
 		e.tenant(at, tenant)
+	}
+	return tenant
+}
+
+func (e *edit) phoneRow(at place, row PhoneRow) {
+	tenant, domain := e.tenantOf(at, row), strings.ToLower(row.Domain)
+	if code := cmp.Or(tenant.CountryCode, "1"); cmp.Or(row.CountryCode, code) != code {
+		e.fail(at, "country_code", "tenant %s has the country code %s, not %.20s; `stayline apply` can change it", row.Tenant, code, row.CountryCode)
 	}
 	if domain != tenant.Domain && domain != "" {
 		e.fail(at, "domain", "tenant %s has the domain %s, not %s; a tenant has one domain, which `stayline apply` can change", row.Tenant, tenant.Domain, domain)
@@ -32,7 +40,27 @@ func (e *edit) phoneRow(at place, row PhoneRow) {
 		phone.Realm = cmp.Or(row.Realm, row.Domain) // Unlike a domain, the realm in a hash keeps its case.
 	}
 	phone.Password, phone.HA1, phone.HA1SHA256 = row.Password, row.HA1, ""
-	e.phone(at, tenant, phone)
+	e.phone(at, tenant, phone.withSettingsOf(row))
+}
+
+func (p Phone) withSettingsOf(row PhoneRow) Phone {
+	p.Withhold, p.DoNotDisturb, p.SRTP = p.Withhold || row.Withhold, p.DoNotDisturb || row.DoNotDisturb, p.SRTP || row.SRTP
+	p.RingSeconds, p.Record = cmp.Or(row.RingSeconds, p.RingSeconds), cmp.Or(row.Record, p.Record)
+	if given := row.Forward; given != nil && *given != (Forward{}) {
+		old := cmp.Or(p.Forward, given)
+		p.Forward = &Forward{
+			Always: cmp.Or(given.Always, old.Always), Busy: cmp.Or(given.Busy, old.Busy),
+			NoAnswer: cmp.Or(given.NoAnswer, old.NoAnswer), Unreachable: cmp.Or(given.Unreachable, old.Unreachable),
+		}
+	}
+	if given := row.Voicemail; given != nil {
+		old := cmp.Or(p.Voicemail, given)
+		p.Voicemail = &Voicemail{
+			PIN: given.PIN, Email: cmp.Or(given.Email, old.Email),
+			MaxMessages: cmp.Or(given.MaxMessages, old.MaxMessages), MaxSeconds: cmp.Or(given.MaxSeconds, old.MaxSeconds),
+		}
+	}
+	return p
 }
 
 func (e *edit) numberRow(at place, row NumberRow) {

@@ -88,12 +88,17 @@ func (e *edit) mailbox(at place, given, old *Voicemail) *Voicemail {
 	if box.PIN != "" && !pin.fits(box.PIN) {
 		e.fail(at, "voicemail.pin", "pin must be %s", pin.wanted)
 	}
-	if address, err := mail.ParseAddress(box.Email); box.Email != "" && (err != nil || address.Address != box.Email || !text.fits(box.Email)) {
+	if box.Email != "" && !isMailAddress(box.Email) {
 		e.fail(at, "voicemail.email", "email %.80q must be one address, such as ann@acme.example", box.Email)
 	}
 	e.within(at, "voicemail.max_messages", box.MaxMessages, maxMessages)
 	e.within(at, "voicemail.max_s", box.MaxSeconds, maxMessageSeconds)
 	return &box
+}
+
+func isMailAddress(given string) bool {
+	address, err := mail.ParseAddress(given)
+	return err == nil && address.Address == given && text.fits(given)
 }
 
 // closesMailbox reports whether the phone or group at a key had a mailbox, and has none any more.

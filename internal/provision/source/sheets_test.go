@@ -19,7 +19,7 @@ func TestJoinedSheetsAreEachReadByTheirOwnHeader(t *testing.T) {
 		"its own mark":    "\uFEFF\"tenant\",\"domain\",\"extension\",\"password\"\nb,b.example,200,two\n",
 		"spaces after it": "tenant, domain, extension, password\nb, b.example, 200, two\n",
 	} {
-		if source, err := Phones(saved(t, "p.csv", first+second)); err != nil {
+		if source, err := phones(first + second); err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else if !reflect.DeepEqual(source.Change.Phones, want) {
 			t.Errorf("%s: %+v", name, source.Change.Phones)
@@ -36,11 +36,11 @@ func TestNoRowIsPassedOverInSilence(t *testing.T) {
 		`:3: the column "tenant" is missing`:   heading + row + "Customer,Domain,Ext,Secret\n" + row,
 		`:3: unknown column "Passwort"; did y`: heading + row + "Tenant,Domain,Extension,Passwort\n" + row,
 	} {
-		if _, err := Phones(saved(t, "p.csv", text)); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hush") {
+		if _, err := phones(text); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hush") {
 			t.Errorf("want %q, got %v", want, err)
 		}
 	}
-	if source, err := Phones(saved(t, "p.csv", heading+"tenant,a.example,100,password\n")); err != nil || len(source.Change.Phones) != 1 {
+	if source, err := phones(heading + "tenant,a.example,100,password\n"); err != nil || len(source.Change.Phones) != 1 {
 		t.Errorf("a row whose values are words of the header: %v", err)
 	}
 }
@@ -54,7 +54,7 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 		"50.00%", `"5,50 %"`, "-1.20%", "1.50E-05", "-1.2E+11", `"1,234.50"`, "$100.00", `"$1,234"`, `"100,00 €"`,
 	} {
 		for column, row := range map[string]string{"password": "a,a.example,100," + damage + ",x", "auth_user": "a,a.example,100,x," + damage} {
-			if _, err := Phones(saved(t, "p.csv", "tenant,domain,extension,password,auth_user\n"+row)); err == nil || !strings.Contains(err.Error(), column) {
+			if _, err := phones("tenant,domain,extension,password,auth_user\n" + row); err == nil || !strings.Contains(err.Error(), column) {
 				t.Errorf("%s as %s: %v", damage, column, err)
 			}
 		}
@@ -63,17 +63,17 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 		`="#NUM!"`: "#NUM!", `"=""2-Jan"""`: "2-Jan", "#Summer!": "#Summer!", "#ABC123!": "#ABC123!", "5-Januar1": "5-Januar1", "2024-55-01": "2024-55-01", "Jan 12": "Jan 12", `="0"`: "0",
 		`="TRUE"`: "TRUE", "true": "true", "Vero": "Vero", "50%": "50%", "$100": "$100", "1e-5": "1e-5", "True1": "True1",
 	} {
-		if source, err := Phones(saved(t, "p.csv", heading+"a,a.example,100,"+cell)); err != nil || source.Change.Phones[0].Password != want {
+		if source, err := phones(heading + "a,a.example,100," + cell); err != nil || source.Change.Phones[0].Password != want {
 			t.Errorf("the password %s: %v", cell, err)
 		}
 	}
 }
 
 func TestTheReceptionMayHaveExtensionZero(t *testing.T) {
-	if source, err := Phones(saved(t, "p.csv", heading+"a,a.example,0,hush")); err != nil || source.Change.Phones[0].Extension != "0" {
+	if source, err := phones(heading + "a,a.example,0,hush"); err != nil || source.Change.Phones[0].Extension != "0" {
 		t.Error(err)
 	}
-	if source, err := Numbers(saved(t, "n.csv", "tenant,number,destination\na,+12025550100,0")); err != nil || source.Change.Numbers[0].Destination != "0" {
+	if source, err := numbers("tenant,number,destination\na,+12025550100,0"); err != nil || source.Change.Numbers[0].Destination != "0" {
 		t.Error(err)
 	}
 }
@@ -82,7 +82,7 @@ func TestARenamedHeaderNeverBecomesAPhone(t *testing.T) {
 	for _, second := range []string{
 		"Tenant,Domain,Ext,Password,E911 Location", "Customer,Domain,Line 1,Secret,Note", "Tenant,Domain,Ext.No,Password,2027", "Customer,Host,Ext,Secret,E911",
 	} {
-		_, err := Phones(saved(t, "p.csv", "tenant,domain,extension,password,note\na,a.example,100,one,\n"+second+"\nb,b.example,200,two,\n"))
+		_, err := phones("tenant,domain,extension,password,note\na,a.example,100,one,\n" + second + "\nb,b.example,200,two,\n")
 		if err == nil || !strings.Contains(err.Error(), ":3: the column") {
 			t.Errorf("%s: %v", second, err)
 		}
@@ -99,7 +99,7 @@ func TestWordsOfAHeaderElsewhereDoNotSpoilASheet(t *testing.T) {
 		"a name":                "tenant,domain,extension,password,name\na,a.example,reception,correct-horse,Extension\n",
 		"values without digits": "tenant,domain,extension,password,kind\na,pbx,reception,correct-horse,Extension\n",
 	} {
-		if source, err := Phones(saved(t, "p.csv", text)); err != nil || len(source.Change.Phones) != 1 || source.Change.Phones[0].Tenant != "a" {
+		if source, err := phones(text); err != nil || len(source.Change.Phones) != 1 || source.Change.Phones[0].Tenant != "a" {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -23,6 +23,9 @@ func saved(t testing.TB, name, text string) string {
 	return path
 }
 
+func phones(text string) (*Source, error)  { return Phones("p.csv", []byte(text), Into{}) }
+func numbers(text string) (*Source, error) { return Numbers("n.csv", []byte(text), Into{}) }
+
 const (
 	heading = "tenant,domain,extension,password\n"
 	clean   = heading + "Café,a.example,0100,\"p,;\"\"w\"\nb,b.example,7,007\n"
@@ -50,7 +53,7 @@ func TestSpreadsheetsGiveWhatACleanFileGives(t *testing.T) {
 		"spaced":           strings.ReplaceAll(strings.ReplaceAll(clean, ",", ", "), "p, ;", "p,;"),
 		"notes":            strings.Replace(strings.Replace(clean, "password", "password,notes", 1), "007", "007,hello", 1),
 	} {
-		if source, err := Phones(saved(t, "p.csv", text)); err != nil {
+		if source, err := phones(text); err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else if !reflect.DeepEqual(source.Change.Phones, want) {
 			t.Errorf("%s: %+v", name, source.Change.Phones)
@@ -74,14 +77,14 @@ func TestAmbiguousSheetsNameTheCause(t *testing.T) {
 		":1: no row names the columns":              "a,a.example,100,hush\n",
 		"this is a workbook or an archive; save it": "PK\x03\x04",
 	} {
-		if _, err := Phones(saved(t, "p.csv", text)); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hush") {
+		if _, err := phones(text); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hush") {
 			t.Errorf("want %q, got %v", want, err)
 		}
 	}
 }
 
 func TestNumbersLoseTheirPunctuation(t *testing.T) {
-	source, err := Numbers(saved(t, "n.csv", "tenant,number,destination\na,+1 (202) 555-0100,1-2\na,+44 (0)20 7946 0000,(202) 555-0111\n"))
+	source, err := numbers("tenant,number,destination\na,+1 (202) 555-0100,1-2\na,+44 (0)20 7946 0000,(202) 555-0111\n")
 	want := []directory.NumberRow{{Tenant: "a", Number: "+12025550100", Destination: "1-2"}, {Tenant: "a", Number: "+442079460000", Destination: "2025550111"}}
 	if err != nil || !reflect.DeepEqual(source.Change.Numbers, want) {
 		t.Errorf("%+v, %v", source, err)
@@ -92,7 +95,7 @@ func TestRefusalsGetTheirLines(t *testing.T) {
 	refusal := func(path string) error {
 		return &api.Error{Status: 422, Errors: []api.Cause{{Location: path, Message: "wrong"}}}
 	}
-	rows, _ := Phones(saved(t, "p.csv", "Title\n\n"+clean))
+	rows, _ := phones("Title\n\n" + clean)
 	file, err := YAML(saved(t, "f.yaml", "tenants:\n  - name: a\n    phones:\n      - {extension: 0100}\n      - extension: +1\n        name: x\n"))
 	if err != nil || file.Change.File.Tenants[0].Phones[0].Extension != "0100" || file.Change.File.Tenants[0].Phones[1].Extension != "+1" {
 		t.Fatalf("%+v, %v", file, err)
@@ -133,10 +136,13 @@ func TestMusicComesFromAWAVFile(t *testing.T) {
 // Whatever a file holds, it is refused or gives a directory that survives an export.
 func FuzzFiles(f *testing.F) {
 	f.Add(clean)
+	for name := range moves {
+		f.Add(exported(f, name))
+	}
 	f.Add("tenants:\n  - {name: a, domain: a.example, phones: [{extension: 1, password: x, forward: {busy: 1}}]}\ntrunks: [{name: t, host: h, sources: [10.0.0.0/8]}]")
 	f.Fuzz(func(t *testing.T, text string) {
 		path := saved(t, "file", text)
-		for _, read := range []func(string) (*Source, error){Phones, YAML} {
+		for _, read := range []func(string) (*Source, error){func(string) (*Source, error) { return phones(text) }, func(string) (*Source, error) { return Phones(path, []byte(text), acme) }, YAML} {
 			if strings.Contains(text, "music") {
 				t.Skip("it could name any file")
 			}

@@ -140,3 +140,23 @@ func TestPhonesWaitForOneRequestToTheStoreWhenABackupIsLost(t *testing.T) {
 		t.Errorf("the store got %d requests", w.store.asked.Load()-before)
 	}
 }
+
+// The link is up before the last holder's marks come, so that it has nothing to be filled with.
+func TestTheStoreNamesNoBackupToWhichAdoptedMarksAreStillOnTheirWay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, patience)
+	w.awaitNamed(2)
+	w.end()
+	w.moveAway(2)
+	w.beginAdopting(cluster.Address{IP: serviceIP, Holder: 1, Epoch: 2, From: 1})
+	for deadline, joined := time.Now().Add(patience), false; !joined && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		w.tenure.mu.Lock()
+		joined = len(w.tenure.links) > 0 && w.tenure.links[0].confirmed.Load() > 0
+		w.tenure.mu.Unlock()
+	}
+	w.put(1, "adopted")
+	w.tenure.Adopted()
+	if marks, _ := w.awaitBackup(func(inc ident.Incarnation) bool { return inc == 2 }).seal(); len(marks) != 1 {
+		t.Errorf("an heir would get %d marks", len(marks))
+	}
+}

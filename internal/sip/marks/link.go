@@ -28,7 +28,7 @@ type link struct {
 	backup cluster.Server
 	ctx    context.Context // Ends when the link breaks.
 	fail   context.CancelCauseFunc
-	// filled is set when the replica has every mark that has been confirmed.
+	// filled is set when the replica has every mark that has been confirmed, by this holder or an earlier one.
 	filled    atomic.Bool
 	confirmed atomic.Uint64
 	// Each of these has room for one signal, and one goroutine that waits for it.
@@ -92,7 +92,12 @@ func (l *link) run() {
 	service.workers.Go(func() { l.fail(l.send(c)) })
 	service.workers.Go(func() { l.fail(l.receive(c)) })
 	service.workers.Go(func() { l.watch(service.cfg.Patience) })
-	l.fill()
+	if !l.fill() {
+		l.tenure.leave(l) // The store cannot name a replica that was never filled.
+		return
+	}
+	l.filled.Store(true)
+	signal(l.tenure.linkChanged)
 }
 
 // measure takes the time of one exchange.
@@ -104,27 +109,29 @@ func (l *link) measure(took time.Duration) {
 }
 
 // fill sends the marks from before the link, a part at a time. A phone's mark may wait behind one part, so parts
-// grow only while they add less than a round trip.
-func (l *link) fill() {
-	for rest, size := l.tenure.join(l), batchSize; ; {
+// grow only while they add less than a round trip. It reports whether the replica has those, and all that are inherited.
+func (l *link) fill() bool {
+	for rest, size, first := l.tenure.join(l), batchSize, true; first || len(rest) > 0; first = false {
 		part, began := rest[:min(len(rest), size)], time.Now()
-		for number := l.tenure.repeat(l, part); l.confirmed.Load() < number; {
-			if !l.await(l.progress) {
-				l.tenure.leave(l) // The store cannot name a replica that was never filled.
-				return
-			}
+		if !l.awaitConfirmed(l.tenure.repeat(l, part)) {
+			return false
 		}
-		if time.Since(began) < 2*time.Duration(l.roundTrip.Load()) {
+		if rest = rest[len(part):]; time.Since(began) < 2*time.Duration(l.roundTrip.Load()) {
 			size *= 4
 		} else {
 			size = max(size/2, batchSize)
 		}
-		if rest = rest[len(part):]; len(rest) == 0 {
-			l.filled.Store(true)
-			signal(l.tenure.linkChanged)
-			return
+	}
+	return l.await(l.tenure.adopted) && l.awaitConfirmed(l.tenure.lastAdopted)
+}
+
+func (l *link) awaitConfirmed(number uint64) bool {
+	for l.confirmed.Load() < number {
+		if !l.await(l.progress) {
+			return false
 		}
 	}
+	return true
 }
 
 // queue is called in order of number. A broken link keeps nothing.

@@ -18,8 +18,10 @@ type Tenure struct {
 	// lookedUp is closed once inherited has the last holder's entry in the store, which this one overwrites.
 	lookedUp  chan struct{}
 	inherited roster
-	// adopted is closed once the tenure has a mark of its own for each connection that goes on.
-	adopted chan struct{}
+	// adopted is closed once the tenure has a mark of its own for each connection that goes on. lastAdopted is then the
+	// number of the last.
+	adopted     chan struct{}
+	lastAdopted uint64
 	// linkChanged has room for one signal, that a link is full, late or broken.
 	linkChanged chan struct{}
 
@@ -67,7 +69,12 @@ func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
 }
 
 // Adopted is called once, when every connection that goes on from an earlier holder has been Put.
-func (t *Tenure) Adopted() { close(t.adopted) }
+func (t *Tenure) Adopted() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastAdopted = t.last
+	close(t.adopted)
+}
 
 // Allowance is what the distance to the backups adds to a time limit.
 func (t *Tenure) Allowance() time.Duration { return allowance(t.service.farthest()) }

@@ -176,16 +176,19 @@ func (shelf *Shelf) bequeath(c channel, greeting hello) error {
 	} else {
 		return errNoReplica
 	}
-	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Compare(b.Rank, a.Rank) })
-	for first := true; first || len(marks) > 0; first = false {
-		size := min(len(marks), batchSize)
-		if err := c.Encode(batch{Number: number, Marks: marks[:size]}); err != nil {
+	// The heir waits for every backup's offer, and a new connection would take several round trips over a full batch.
+	if err := c.Encode(batch{Number: number}); err != nil {
+		return err
+	}
+	if greeting.Compares && number != 0 {
+		if err := c.Decode(&number); err != nil {
 			return err
 		}
-		if marks = marks[size:]; first && greeting.Compares && number != 0 {
-			if err := c.Decode(&number); err != nil {
-				return err
-			}
+	}
+	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Compare(b.Rank, a.Rank) })
+	for part := range slices.Chunk(marks, batchSize) {
+		if err := c.Encode(batch{Number: number, Marks: part}); err != nil {
+			return err
 		}
 	}
 	return c.Encode(batch{Number: number, Final: true})

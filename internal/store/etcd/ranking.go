@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
 
@@ -50,6 +51,21 @@ func (c *Client) ranked() ([]*link, <-chan struct{}) {
 	}
 	slices.SortStableFunc(links, func(a, b *link) int { return merits[b].compare(merits[a]) })
 	return links, changed
+}
+
+// nearestFirst is ranked, but puts a follower first that is nearer than the leader.
+func (c *Client) nearestFirst() ([]*link, <-chan struct{}) {
+	links, changed := c.ranked()
+	if len(links) > 1 && c.meritOf(links[1]).standing >= following && links[1].roundTrip()+sameDistance < links[0].roundTrip() {
+		links[0], links[1] = links[1], links[0]
+	}
+	return links, changed
+}
+
+// Nearest returns the member that is likely to answer first from its own copy.
+func (c *Client) Nearest() cluster.Member {
+	links, _ := c.nearestFirst()
+	return links[0].member
 }
 
 // standing is what a member can do for a request.

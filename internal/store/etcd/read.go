@@ -50,14 +50,13 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 
 // sendRead spares the member its question to the leader, if every transaction names a revision that will do.
 func (c *Client) sendRead(ctx context.Context, txns []store.Txn, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	r := c.reading(txns, c.orderFor(txns))
 	if slices.ContainsFunc(txns, func(txn store.Txn) bool { return txn.AtLeast == 0 }) {
-		return c.send(ctx, r, request)
+		return c.send(ctx, c.reading(txns, c.orderFor(txns)), request)
 	}
 	for _, op := range request.Success {
 		op.GetRequestRange().Serializable = true
 	}
-	return hedge(ctx, c, r, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
+	return hedge(ctx, c, c.reading(txns, c.nearestFirst), func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
 		answer, err := pb.NewKVClient(conn).Txn(ctx, request)
 		if err == nil && slices.ContainsFunc(txns, func(txn store.Txn) bool { return int64(txn.AtLeast) > answer.Header.Revision }) {
 			err = errBehind

@@ -12,9 +12,9 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | An emergency call that rings on a lost server is dropped in the same way. | **Open**, and the worst case of the last row. The caller must dial again. |
 | A ringing call gets 503 after an outage of over 28 s. | **Unavoidable** if it had no response, since its INVITE times out at 32 s. **Open** for one that had, whose caller may still wait; asking the caller would close it. |
 | New calls get 503 in overload, past `max_calls`, or while the store cannot write. | **Unavoidable** past the machines' capacity. A call that the store has not admitted could only be carried without its record and its limits. |
-| An emergency call waits while the store cannot write, though its server has a lease. | **Ruled out by the brief.** A call that is sent on unsaved can have two owners, or no record: [the proof](bugs/emergency-call-needs-the-store.md). |
+| An emergency call waits while the store cannot write, though its server has a lease. | **Ruled out by the specification.** A call that is sent on unsaved can have two owners, or no record: [the proof](bugs/emergency-call-needs-the-store.md). |
 | A member that restarts without a majority waits for all the others, so two of three are not enough. | **Unavoidable while P10 stands.** Nothing on an old disk shows that it is old. |
-| A TCP or TLS connection is reset if its server and [all three backups](bugs/phones-holder-and-backup-lost.md) die together. Its phone cannot be called until it reconnects, which took baresip up to 383 s. | **Not promised**: the brief covers one crash. Backups are chosen without regard to racks, so one power cut of four servers can do this. |
+| A TCP or TLS connection is reset if its server and [all three backups](bugs/phones-holder-and-backup-lost.md) die together. Its phone cannot be called until it reconnects, which took baresip up to 383 s. | **Not promised**: the specification covers one crash. Backups are chosen without regard to racks, so one power cut of four servers can do this. |
 | The same at the heir's limit on connections. | That is capacity. |
 | A drain resets a connection in its handshake, and after 20 s or 30 s drops calls that still ring on one that cannot move. | **Open.** It closes with the rows on ringing calls. |
 | A server that is cut off from its phones is not replaced if none of its ends answers OPTIONS. | **Open.** Servers could probe each other's service addresses by way of the phones' router. |
@@ -49,7 +49,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 |---|---|
 | SIP and audio are in clear text unless TLS and SRTP are set up. A digest does not sign its request. | **Open by default.** `require_encryption` closes it. TLS cannot be the default without a certificate, and many carriers take neither. |
 | Without SRTP, a neighbour behind the same NAT can win a call's audio in a short window. | **Unavoidable** without a key: both send from one address. [The odds](../docs/internals/audio.md#whose-packets-an-anchor-takes) are calculated. |
-| A stream left from an earlier call can be latched if its port has had four calls since, or if it outlives its server by four epochs or while the heir's quarter of the ports is full. | Not promised by the brief. It needs the same IP address, so chiefly one carrier, whose own stream takes the latch if it fits the SDP better. |
+| A stream left from an earlier call can be latched if its port has had four calls since, or if it outlives its server by four epochs or while the heir's quarter of the ports is full. | Not promised by the specification. It needs the same IP address, so chiefly one carrier, whose own stream takes the latch if it fits the SDP better. |
 | After a move, up to 5 minutes of a talking end's SRTP can be replayed once from its own IP address, until it next sends. | **Open**, as [a bug](bugs/srtp-replay-of-a-talking-end.md). Nothing is decrypted. |
 | After a planned move the old holder relays as last ordered, for up to 1 s. | No leak. A hold is confirmed only once the new holder has its order, which ends that. |
 | A virtual machine that is paused with its clock sends for the rest of its lease. A packet in a shaper's queue leaves late. | **Unavoidable** on that machine, which has no sign that time has passed. The packets go to the call's own ends. |

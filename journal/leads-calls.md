@@ -21,7 +21,7 @@
 | A caller behind NAT that cancelled and answered 491 left a carrier's leg up for 70 s. | Read the two such calls in the run's history, then tests. | [A bug](bugs/caller-behind-nat-misses-its-200.md), fixed. |
 | A run with fixed addresses had silences of up to 8 s. | Listed all 22 over 5 s, with their ends' addresses. | No new bug. In each, one end was a phone behind NAT with a single flow, on the address that died. Its audio came back only after that address had, which is what [the manual says](../docs/addresses.md#which-phones-each-mode-protects) of such phones. |
 | An end with five SSRCs heard nothing for 0.5 s in a fixed drain. | Read the way of a grant, then six drains in the lab with SRTP on every phone. | Two bugs, fixed: [the first](bugs/srtp-ask-waits-for-sweep.md) and [the second](bugs/srtp-new-ssrc-when-peer-moves.md). The lab also showed [a third](bugs/ringing-caller-left-on-dead-fixed-address.md). |
-| A fixed drain ignores `reinvites_per_s`. | Read the manual and the brief, then a test. | [A bug](bugs/fixed-drain-ignores-carriers-rate.md), fixed. |
+| A fixed drain ignores `reinvites_per_s`. | Read the manual and the specification, then a test. | [A bug](bugs/fixed-drain-ignores-carriers-rate.md), fixed. |
 | A phone with two flows answers over one that has been cut in silence, and the call rings on. | `TestPhoneThatAnswersOverASilentFlowIsClearedOverItsSecond`. | It does ring on. A phone sends its answer only the way that the INVITE came (RFC 3261 §18.2.2), so no server gets it. When the call ends, the phone is cleared over its second flow, and nothing is billed. |
 | An emergency INVITE that is lost as fragments is not tried in a smaller form. | A test. | [An open bug](bugs/emergency-invite-lost-as-fragments.md). |
 | A fixed drain loses the 200 of a ringing transfer target. | 42 blind transfers in the simulation, with the target's, the owner's or the transferor's server drained, and an answer after 0 to 19 s. | Each was made if the answer came while the address stayed, which was 6 s. After that the target is cancelled and rung anew, as [P2](../docs/promises.md#p2-a-drain-leaves-a-gap-under-200-ms) allows. |

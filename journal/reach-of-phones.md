@@ -1,6 +1,6 @@
 # What can still make a registered phone unreachable
 
-The brief promises that a registration stays reachable "through any single server crash", and that a saved call's audio returns if one server survives.
+The specification promises that a registration stays reachable "through any single server crash", and that a saved call's audio returns if one server survives.
 This entry goes through the manual's exceptions for registrations, connections and lamps. It is reasoning, and nothing here was measured.
 
 ## Fixed addresses: no fix is possible
@@ -13,7 +13,7 @@ A fixed address is one that the network delivers to a single machine. When that 
 
 So such a phone needs a second flow, which is its own setting, or addresses that move, which are the default. Ends that can be reached [keep their call](stranded-reinvites.md) even with a request under way.
 
-## Not promised by the brief
+## Not promised by the specification
 
 | Exception | Why |
 |---|---|

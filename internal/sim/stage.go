@@ -124,7 +124,7 @@ func (s *stage) hope(happened bool, what string) {
 	panic(curtain{})
 }
 
-// struckSince reports whether a fault, or the recovery from one, has been under way since the given time. The brief lets
+// struckSince reports whether a fault, or the recovery from one, has been under way since the given time. The specification lets
 // new calls be refused then, and ringing ones be dropped.
 func (s *stage) struckSince(at time.Duration) bool {
 	w := s.world

@@ -1,6 +1,6 @@
 # A BYE left after 32 s although the audio was not cut
 
-**Found by** a model that read the manual against the brief and had written neither.
+**Found by** a model that read the manual against the specification and had written neither.
 
 **How it showed.** The manual admitted it. It takes an owner that reaches neither anchor's holder for that long, while neither is replaced.
 

@@ -1,6 +1,6 @@
 # Digits sent by INFO were lost in a crash, or played twice
 
-**Found by** a model that read the manual against the brief and had written neither.
+**Found by** a model that read the manual against the specification and had written neither.
 
 **How it showed.** An heir dropped every digit that had been accepted and not yet confirmed by the other end. After a first fix it still dropped the one in flight, for an end on TCP, TLS or a fixed address. An owner that lost only the end's holder repeated that digit at once, in a form that the end could take for a new one.
 

@@ -1,6 +1,6 @@
 # A stream from an earlier call could be latched when ports ran short
 
-**Found by** a model that read the manual against the brief and had written neither.
+**Found by** a model that read the manual against the specification and had written neither.
 
 **How it showed.** A port remembered only its last call. When it was used twice in quick succession, an end that was still sending from the call before could win the latch.
 

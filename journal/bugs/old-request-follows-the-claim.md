@@ -12,7 +12,7 @@ In the second, other bytes at those offsets could be spliced with the first ones
 **Fix.** The claim waits. A survivor asks the holder of each end's address which of its calls have nothing unacknowledged there (`takeover/delivery.go`). A holder answers once it refuses the lost owner's orders and has the address's marks. The question is repeated every 40 ms, and each round claims the calls that are clear.
 A call whose audio needs a re-INVITE is claimed at once, as before.
 
-**What is left.** The wait ends after 1 s, since the brief wants calls claimed within seconds and an end may be out of reach for any time. Such an end gets the request when the way is mended, ahead of the new owner's. That is [an open bug](old-request-reaches-an-end-late.md), and the judge counts it.
+**What is left.** The wait ends after 1 s, since the specification wants calls claimed within seconds and an end may be out of reach for any time. Such an end gets the request when the way is mended, ahead of the new owner's. That is [an open bug](old-request-reaches-an-end-late.md), and the judge counts it.
 
 **Test.** `TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages` on the virtual clock, and `TestAMessageIsUndeliveredUntilItsPeerHasItFromAnyHolder`. The simulation has no marks, and does not wait. With a wait of the full second patched in, 14,000 unseen seeds gave one failure, of a bill, which is the same without it.
 `random-faults` seed 5101 was run with 35 faults on 3 cores, cut down to 5 servers and 1,000 phones, nine in ten of them on connections. Without the wait the strict judge counted 12 stale requests, and with it the run passed. That is one run each.

@@ -13,7 +13,7 @@
 | The other end hangs up | Its BYE is answered at once. | Its BYE is answered after 14.2 s, and the call stays bridged until then. |
 | The heir is drained | A gap of 0.03 s | A gap of 13.9 s |
 
-The drain's gap was [mended](phones-drain-while-claim-waits.md), but for ends whose SRTP needs a grant. The first row cannot be. Only an owner can answer a hold or a hang-up and cut the audio, and a new owner needs a new epoch. The other end's re-INVITE would wait too, though the brief wants it within seconds.
+The drain's gap was [mended](phones-drain-while-claim-waits.md), but for ends whose SRTP needs a grant. The first row cannot be. Only an owner can answer a hold or a hang-up and cut the audio, and a new owner needs a new epoch. The other end's re-INVITE would wait too, though the specification wants it within seconds.
 One phone that had lost power would also keep the lost server in the cluster for 30 s, and no address goes home meanwhile.
 
 Two more were thought through and not built:

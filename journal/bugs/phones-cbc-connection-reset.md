@@ -1,6 +1,6 @@
 # Any crash or drain reset a TLS 1.2 connection with a CBC cipher
 
-**Found by** a model that listed the brief's promises and had written none of the code. The manual named it as an exception.
+**Found by** a model that listed the specification's promises and had written none of the code. The manual named it as an exception.
 
 **How it showed.** Such a phone could not be rung after one crash until it reconnected, which took baresip up to 383 s.
 

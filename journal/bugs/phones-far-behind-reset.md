@@ -1,6 +1,6 @@
 # One crash reset a connection whose phone was 96 KB behind
 
-**Found by** a model that listed the brief's promises and had written none of the code. The manual named it as an exception.
+**Found by** a model that listed the specification's promises and had written none of the code. The manual named it as an exception.
 
 **How it showed.** After a burst to a phone on a slow or briefly broken link, its mark said only that it could not be adopted.
 

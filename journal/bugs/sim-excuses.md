@@ -28,12 +28,12 @@
 
 | Excuse | Proof |
 |---|---|
-| A call that is not saved fails during a fault or its recovery. | The brief: "Calls still ringing may be dropped", and "During a takeover, new calls may be refused with 503". |
+| A call that is not saved fails during a fault or its recovery. | The specification: "Calls still ringing may be dropped", and "During a takeover, new calls may be refused with 503". |
 | A hunt group rings out, or a pickup finds nothing, in a rough run. | The story's group gives each member 1 s, which the model's delays can use up. The pickup comes 200 ms after the ringing, and word of that can take 600. Each is excused only with that result. |
-| An end times out in an outage. That covers a callee whose 200 was being saved as the outage began (harsh 9016408), or whose ACK waited for a caller's lost answer (harsh 9036199). | The brief keeps a call "if a store majority and one server survive", and lets no server send without one. In both seeds there was none for 30 s or more. An ACK before the save would only narrow the window, since an outage can begin as the 200 arrives. It would also leave a carrier billing a dialog that no heir knows. A late answer cannot be sent before the caller has given it. |
-| A copy within 3 s of a fault counts as unanswerable. | The brief gives a takeover 5 s. Every other copy needs a reason too. |
+| An end times out in an outage. That covers a callee whose 200 was being saved as the outage began (harsh 9016408), or whose ACK waited for a caller's lost answer (harsh 9036199). | The specification keeps a call "if a store majority and one server survive", and lets no server send without one. In both seeds there was none for 30 s or more. An ACK before the save would only narrow the window, since an outage can begin as the 200 arrives. It would also leave a carrier billing a dialog that no heir knows. A late answer cannot be sent before the caller has given it. |
+| A copy within 3 s of a fault counts as unanswerable. | The specification gives a takeover 5 s. Every other copy needs a reason too. |
 | A REFER to a lost fixed address, or on a connection that dies, fails. | No server got it. |
-| A transfer's target rings again after a lost fixed address or an outage of 32 s. | Its responses go to the lost address, or it has forgotten the INVITE. The brief lets a ringing call be dropped altogether. |
+| A transfer's target rings again after a lost fixed address or an outage of 32 s. | Its responses go to the lost address, or it has forgotten the INVITE. The specification lets a ringing call be dropped altogether. |
 | A transferor is rung back whose 200 to the NOTIFY was lost or unsaved. | The same as from one that never had the NOTIFY. |
 | A hang-up takes 40 s to pass on if no server kept the BYE. | A silent end shows nothing until it is probed. |
 | A BYE's CSeq is not judged once the dialog is over. | The end gives 481 whatever the number. |

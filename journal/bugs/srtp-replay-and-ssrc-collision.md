@@ -1,6 +1,6 @@
 # SRTP could be replayed after a move, and two holders could share an SSRC
 
-**Found by** a model that read the manual against the brief and had written neither.
+**Found by** a model that read the manual against the specification and had written neither.
 
 **How it showed.** The manual admitted that about 5 minutes could be replayed at a new holder, and that two holders met in one takeover of 4,000 million.
 

@@ -1,6 +1,6 @@
 # The SRTP of an end that was talking could be replayed just after a move
 
-**Found by** a model that read the manual against the brief and had written neither. It is what [an earlier fix](srtp-replay-and-ssrc-collision.md) left.
+**Found by** a model that read the manual against the specification and had written neither. It is what [an earlier fix](srtp-replay-and-ssrc-collision.md) left.
 
 **How it showed.** Somebody who had recorded an end's packets, and sent from its IP address, could have up to 5 minutes of them accepted once more by a new holder. That ended with the end's next packet, usually within 20 ms. Nothing was decrypted.
 

@@ -10,11 +10,11 @@ const (
 	// mostLoss is the share of audio that may be missing once a bad link has been dealt with, beside what fell in the recorder's stalls.
 	mostLoss   = 0.02
 	packetRate = 50
-	// noticing is how long a cut from the phones may go unnoticed; docs/reference/addresses.md gives about 3 s.
+	// noticing is how long a cut from the phones may go unnoticed; docs/internals/addresses.md gives about 3 s.
 	noticing = 4
 )
 
-// troubleOf gives the names in docs/monitoring.md by which the status may tell of each kind of fault.
+// troubleOf gives the names in docs/reference/troubles.md by which the status may tell of each kind of fault.
 var troubleOf = map[string][]string{
 	history.PairCut:      {"audio_link", "signalling_link"},
 	history.LossyLink:    {"audio_link"},

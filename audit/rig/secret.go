@@ -8,7 +8,7 @@ import (
 	"stayline/audit/history"
 )
 
-// newSecret changes the cluster's secret as docs/runbook.md says, and then tries the old one. Each restart is a drain of its own.
+// newSecret changes the cluster's secret as docs/upgrades.md says, and then tries the old one. Each restart is a drain of its own.
 func (s *strike) newSecret() error {
 	secret, err := exec.CommandContext(s.ctx, s.client.Binary, "secret", "new").Output()
 	if err = errors.Join(err, shell("cd '%s'; mkdir -p retired; cp node.yaml secret retired", s.victim.dir)); err != nil {

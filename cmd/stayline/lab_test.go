@@ -69,7 +69,7 @@ func (o *operator) expect(report *judge.Report, verdict judge.Verdict) {
 }
 
 // One scenario runs as it is shipped, with the default lease. A virtual machine's host can stall it for longer than that,
-// which the lab fails as a false takeover, so the others take the lease that docs/internals/leases.md gives for such machines.
+// which the lab fails as a false takeover, so the others take the lease that docs/reference/leases.md gives for such machines.
 func TestLabSmallScenariosPass(t *testing.T) {
 	t.Parallel()
 	const longer = "lease_ms: 160\n"

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Kind names a trouble in snake case. The part that raises it declares it, and docs/monitoring.md lists it.
+// Kind names a trouble in snake case. The part that raises it declares it, and docs/reference/troubles.md lists it.
 type Kind string
 
 // Lasts is how long a trouble is shown after it was last raised, so that a scrape sees one that was mended at once.

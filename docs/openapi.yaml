@@ -507,6 +507,62 @@ components:
         - id
         - level
       type: object
+    Imported:
+      additionalProperties: false
+      properties:
+        added:
+          format: int64
+          type: integer
+        deleted:
+          format: int64
+          type: integer
+        format:
+          description: The system whose export the file is.
+          type: string
+        ignored:
+          description: The columns that are left out.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        items:
+          items:
+            $ref: "#/components/schemas/Difference"
+          type:
+            - array
+            - "null"
+        notes:
+          description: The rows and settings that are left out.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        rows:
+          format: int64
+          type: integer
+        updated:
+          format: int64
+          type: integer
+        version:
+          format: int64
+          minimum: 0
+          type: integer
+        warnings:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - rows
+        - version
+        - added
+        - updated
+        - deleted
+        - items
+      type: object
     Issued:
       additionalProperties: false
       properties:
@@ -3657,6 +3713,73 @@ paths:
       security:
         - token: []
       summary: Get what tells this cluster from one with another secret
+  /v1/imports/{kind}:
+    post:
+      description: Not for a tenant's token.
+      operationId: post-v1-imports-by-kind
+      parameters:
+        - in: path
+          name: kind
+          required: true
+          schema:
+            enum:
+              - phones
+              - numbers
+            type: string
+        - description: The file's name, for messages.
+          explode: false
+          in: query
+          name: name
+          schema:
+            default: sheet
+            description: The file's name, for messages.
+            maxLength: 255
+            type: string
+        - description: For a file that names none.
+          explode: false
+          in: query
+          name: tenant
+          schema:
+            description: For a file that names none.
+            type: string
+        - description: Let a number pass from one tenant to another.
+          explode: false
+          in: query
+          name: move_numbers
+          schema:
+            description: Let a number pass from one tenant to another.
+            type: boolean
+        - description: Check the file and show the difference, but change nothing.
+          explode: false
+          in: query
+          name: dry_run
+          schema:
+            description: Check the file and show the difference, but change nothing.
+            type: boolean
+      requestBody:
+        content:
+          text/csv:
+            schema:
+              contentMediaType: application/octet-stream
+              format: binary
+              type: string
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Imported"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or update phones or numbers from a CSV file
   /v1/members:
     get:
       description: Not for a tenant's token.

@@ -28,6 +28,7 @@ func provisioningRoutes(r router, s *provisioningAPI) {
 	handle(r, route{pattern: "GET /v1/tenants/{tenant}/destinations", summary: "Find a tenant's extensions and mailboxes", access: tenants}, s.listDestinations)
 	register(r, route{pattern: "GET /v1/tenants/{tenant}/sounds/{name}", summary: "Get a tenant's music, prompt or menu's greeting as a WAV file", access: tenants, timeout: soundTimeout}, s.getSound)
 	answersWAV(r, "/v1/tenants/{tenant}/sounds/{name}")
+	handle(r, route{pattern: "POST /v1/imports/{kind}", summary: "Add or update phones or numbers from a CSV file", timeout: changeTimeout, maxBody: maxSheetBytes}, s.importSheet)
 	addCollection[TopLevel, putTopLevel[directory.Tenant], putTopLevel[mergePatch]](r, collection[directory.Tenant]{s, directory.KindTenant, "tenants", tenants, operators,
 		func(ref directory.Ref, t directory.Tenant) (directory.File, error) {
 			err := agree(&t.Name, ref.Name)

@@ -12,4 +12,6 @@
 export const views = [
   { path: "cluster", title: "Cluster", role: "operator", module: import("./cluster.js") },
   { path: "calls", title: "Calls", module: import("./calls.js") },
+  { path: "office", title: "Office", module: import("./manage/office.js") },
+  { path: "setup", title: "Setup", role: "operator", module: import("./manage/setup.js") },
 ];

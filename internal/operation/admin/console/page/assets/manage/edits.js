@@ -1,0 +1,72 @@
+// @ts-check
+// What a form has changed, and how that meets what somebody else changed meanwhile. A path is such as "forward.busy".
+
+/** @typedef {Record<string, any>} Thing */
+
+/** @param {unknown} value */
+const isObject = (value) => typeof value === "object" && value !== null && !Array.isArray(value);
+
+/** @type {(a: unknown, b: unknown) => boolean} */
+const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
+
+/** @type {(path: string, outer: string) => boolean} */
+export const within = (path, outer) => `${path}.`.startsWith(`${outer}.`);
+
+/** @type {(thing: Thing, path: string) => any} */
+export const valueAt = (thing, path) => path.split(".").reduce((inner, step) => inner?.[step], thing);
+
+/**
+ * @param {Thing} thing
+ * @param {string} path
+ * @param {unknown} value
+ */
+export function setAt(thing, path, value) {
+  const [step, ...rest] = path.split(".");
+  if (rest.length === 0) thing[step] = value;
+  else if (thing[step] || value !== undefined) setAt((thing[step] ??= {}), rest.join("."), value);
+}
+
+/**
+ * Returns the paths at which two things differ. A list counts as one value.
+ * @param {Thing} before
+ * @param {Thing} after
+ * @returns {string[]}
+ */
+export function differences(before, after) {
+  return Object.keys({ ...before, ...after }).flatMap((key) => {
+    if (same(before[key], after[key])) return [];
+    const inner = isObject(after[key]) ? differences(before[key] ?? {}, after[key]) : [];
+    return inner.length > 0 || (isObject(before[key]) && isObject(after[key])) ? inner.map((path) => `${key}.${path}`) : [key];
+  });
+}
+
+/**
+ * Names only what differs (RFC 7396), so fields that no form shows stay as they are.
+ * @param {Thing} before
+ * @param {Thing} after
+ */
+export function mergePatch(before, after) {
+  const patch = {};
+  for (const path of differences(before, after)) setAt(patch, path, valueAt(after, path) ?? null);
+  return patch;
+}
+
+/**
+ * Makes the edits that led from base to mine again on theirs, and lists the paths at which that overrules them.
+ * @param {Thing} base
+ * @param {Thing} mine
+ * @param {Thing} theirs
+ */
+export function rebase(base, mine, theirs) {
+  const merged = structuredClone(theirs);
+  const theirPaths = differences(base, theirs);
+  /** @type {Set<string>} */
+  const conflicts = new Set();
+  for (const path of differences(base, mine)) {
+    const other = theirPaths.find((their) => within(path, their) || within(their, path));
+    const outer = other && within(path, other) ? other : path;
+    if (other && !same(valueAt(mine, outer), valueAt(theirs, outer))) conflicts.add(outer);
+    setAt(merged, outer, valueAt(mine, outer));
+  }
+  return { merged, conflicts: [...conflicts] };
+}

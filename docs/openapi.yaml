@@ -4412,6 +4412,26 @@ paths:
       security:
         - token: []
       summary: List recent times in which a server could not work and was not replaced
+  /v1/page/nodes:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-page-nodes
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageString"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List the addresses that the web page tries when its node fails
   /v1/parking:
     get:
       description: A tenant's token sees only that tenant.

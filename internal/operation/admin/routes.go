@@ -10,7 +10,6 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"stayline/internal/operation/admin/api"
-	"stayline/internal/operation/admin/console"
 	"stayline/internal/provision/directory"
 )
 
@@ -81,7 +80,7 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "POST /v1/self/calls/{id}/orders", summary: "Give an order to a call that the answering node owns"}, s.self.orderHere)
 	handle(r, route{pattern: "GET /v1/self/calls/{id}/messages", summary: "Get a call's SIP messages at the answering node"}, s.self.messagesHere)
 	register(r, route{pattern: "GET /v1/self/profiles/{kind}", summary: "Get a profile of the answering node, for `go tool pprof`", timeout: time.Minute}, profile)
-	console.Mount(r.mux)
+	pageRoutes(r, s.self)
 	return r.mux, r.api.OpenAPI()
 }
 

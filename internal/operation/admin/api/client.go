@@ -60,6 +60,11 @@ func (c *Client) At(address string) *Client {
 	return &Client{addresses: []string{address}, token: c.token, transport: c.transport}
 }
 
+// As returns a client with another token of the same cluster, which shares c's connections.
+func (c *Client) As(token Token) *Client {
+	return &Client{addresses: c.addresses, token: token, transport: c.transport}
+}
+
 // Addresses returns those of the client's nodes.
 func (c *Client) Addresses() []string { return c.addresses }
 

@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"embed"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"strings"
 	"time"
 
 	"stayline/internal/operation/admin/api"
@@ -28,9 +30,11 @@ func Mount(mux *http.ServeMux) {
 	static := http.FileServerFS(page)
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		// Trusted Types make the browser refuse any string that a script tries to use as markup.
-		policy := "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'; require-trusted-types-for 'script'"
+		policy := "default-src 'self'; media-src 'self' blob:; frame-ancestors 'none'; form-action 'none'; base-uri 'none'; require-trusted-types-for 'script'"
 		if r.URL.Path == phonePath {
 			policy += "; connect-src wss:"
+		} else {
+			policy += "; connect-src 'self' https:" // The other nodes. A policy cannot name an IPv6 address.
 		}
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -44,23 +48,28 @@ func Mount(mux *http.ServeMux) {
 
 // Open serves the page on a loopback port until stop is called, and returns an address that opens it.
 // The browser needs no certificate, and the page goes on when a node dies. The address holds a key that is
-// good only here, so the client's token never reaches the browser.
+// good only here, so the client's token never reaches the browser. A token of the user's own works too.
 func Open(client *api.Client, port uint16) (address string, stop func(), err error) {
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 	if err != nil {
 		return "", nil, err
 	}
 	key := rand.Text()
-	proxy := &httputil.ReverseProxy{
-		Transport: client, Rewrite: func(*httputil.ProxyRequest) {},
-		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // The page shows the failure.
-	}
 	mux := http.NewServeMux()
 	Mount(mux)
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+key)) != 1 {
-			http.Error(w, "open the address that the command printed", http.StatusUnauthorized)
+		asker := client
+		switch given := api.Token(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")); {
+		case given.WellFormed():
+			asker = client.As(given)
+		case subtle.ConstantTimeCompare([]byte(given), []byte(key)) != 1:
+			w.WriteHeader(http.StatusUnauthorized)
+			_ = json.NewEncoder(w).Encode(api.Error{Status: http.StatusUnauthorized, Detail: "the token is wrong or revoked; give another, or open the address that the command printed"})
 			return
+		}
+		proxy := httputil.ReverseProxy{
+			Transport: asker, Rewrite: func(*httputil.ProxyRequest) {},
+			ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // The page shows the failure.
 		}
 		proxy.ServeHTTP(w, r)
 	})

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{name: string, read_only?: boolean, tenant?: string}} Grant
- * @typedef {{grant: Grant, act: (action: () => Promise<unknown>) => Promise<void>}} Session
+ * @typedef {{grant: Grant, act: (action: () => Promise<unknown>) => Promise<void>, refresh: () => Promise<void>}} Session
  */
 
 /**
@@ -23,6 +23,26 @@ export class Refusal extends Error {
   }
 }
 
+/** @param {unknown} error */
+export const reason = (error) => (error instanceof Refusal ? error.message : "the node does not answer");
+
+/** @param {unknown} error */
+export const isSignedOut = (error) => error instanceof Refusal && error.status === 401;
+
+/** The address under which the API is asked. It is empty for the page's own. */
+export let node = "";
+let reads = new AbortController();
+
+/**
+ * Sends later requests to another node, and gives up the reads that the last has not answered.
+ * @param {string} address
+ */
+export function moveTo(address) {
+  node = address;
+  reads.abort();
+  reads = new AbortController();
+}
+
 /**
  * Asks the API, and throws a Refusal unless it agrees. A body that is not a Blob is sent as JSON.
  * @param {string} path Under /v1/.
@@ -32,11 +52,11 @@ export async function send(path, { method = "GET", query = {}, body, headers = {
   const token = sessionStorage.getItem("token") ?? "";
   if (/[^!-~]/.test(token)) throw new Refusal(401, "the token has a stray character");
   const raw = body === undefined || body instanceof Blob;
-  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+  const response = await fetch(`${node}v1/${path}?${new URLSearchParams(query)}`, {
     method,
     headers: { Authorization: `Bearer ${token}`, ...(raw ? {} : { "Content-Type": "application/json" }), ...headers },
     body: raw ? body : JSON.stringify(body),
-    signal: AbortSignal.timeout(timeoutMS),
+    signal: AbortSignal.any([AbortSignal.timeout(timeoutMS), ...(method === "GET" ? [reads.signal] : [])]),
   });
   if (!response.ok) {
     const refusal = await response.json().catch(() => ({ detail: "no node answers" }));

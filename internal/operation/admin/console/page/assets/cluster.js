@@ -32,6 +32,8 @@ export function open(root, session) {
  */
 function showCluster(status, session) {
   const { nodes, trunks, majority } = status;
+  update(find("#warnings"), (status.warnings ?? []).map((text) => element("p", "warn", text)));
+
   const servers = nodes.filter((node) => node.server);
   const total = (/** @type {"calls" | "registrations"} */ field) => {
     const sum = (/** @type {boolean} */ working) => servers.reduce((n, node) => n + (works(node) === working ? node[field] : 0), 0);
@@ -41,9 +43,9 @@ function showCluster(status, session) {
   const totals = {
     "Live calls": total("calls"),
     Registrations: total("registrations"),
-    "Servers serving": `${servers.filter((node) => node.state === "serving").length} of ${servers.length}`,
+    "Servers serving": majority ? share(servers.filter((node) => node.state === "serving").length, servers.length) : "unknown",
     "Trunks working": majority
-      ? element("span", "", `${trunksIn("registered", "up")} of ${trunks.length}`, element("small", "warn", trunksIn("unknown") ? ` and ${trunksIn("unknown")} unknown` : ""))
+      ? element("span", "", share(trunksIn("registered", "up"), trunks.length), element("small", "warn", trunksIn("unknown") ? ` and ${trunksIn("unknown")} unknown` : ""))
       : "unknown",
   };
   update(find("#totals"), Object.entries(totals).map(([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value))));
@@ -71,14 +73,22 @@ function showCluster(status, session) {
   ]), majority ? "No trunk is provisioned." : notKnown);
 }
 
+/**
+ * @param {number} some
+ * @param {number} all
+ */
+const share = (some, all) => (all ? `${some} of ${all}` : "none");
+
 /** @param {Status} status */
 function showSites({ sites = [], nodes }) {
   find("#with-sites").hidden = sites.length === 0;
-  fillTable(find("#sites"), ["Site", "Servers serving", "Calls", "If it were lost now", "Why"], sites.map((site) => {
+  const members = nodes.filter((node) => node.member);
+  fillTable(find("#sites"), ["Site", "Servers serving", "Members voting", "Calls", "If it were lost now", "Why"], sites.map((site) => {
     const servers = nodes.filter((node) => node.server && node.site === site.name);
     return [
       element("strong", "", site.name),
       String(servers.filter((node) => node.state === "serving").length),
+      share(members.filter((node) => node.site === site.name && node.self && !node.self.waiting).length, members.length),
       count(servers.reduce((n, node) => n + node.calls, 0)),
       site.expendable ? element("span", "pill good", "survived") : element("span", "pill bad", "not survived"),
       site.problem ?? "",

@@ -106,6 +106,19 @@ export const plural = (number, one, many = `${one}s`) => `${count(number)} ${num
 export const dateTime = (time) => new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 /**
+ * @param {string | number} time
+ * @param {3} [fractionalSecondDigits]
+ */
+export const timeOfDay = (time, fractionalSecondDigits) =>
+  new Date(time).toLocaleTimeString(undefined, { hour: "numeric", minute: "2-digit", second: "2-digit", fractionalSecondDigits });
+
+/** @param {number} ms */
+export function minutes(ms) {
+  const seconds = Math.max(0, Math.round(ms / 1000));
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
+/**
  * @param {string} action
  * @param {string} consequence
  * @returns {Promise<boolean>}

@@ -1,95 +1,80 @@
 // @ts-check
-import { Refusal, request } from "./api.js";
-import { element, find, update } from "./dom.js";
+import { isSignedOut, reason, request } from "./api.js";
+import { find } from "./dom.js";
 import { readState } from "./health.js";
-import { openView } from "./navigation.js";
-
-/** @typedef {import("./api.js").Session} Session */
+import { closeView, refreshView } from "./navigation.js";
+import { findAnotherNode, learnNodes } from "./nodes.js";
+import { showFailure, showOutOfDate, showState, showUpToDate } from "./notices.js";
 
 const refreshMS = 1000;
-/** Longer than a node takes to find that the store has no majority. */
+/** Longer than a node usually takes to find that the store has no majority. */
 const overdueMS = 2500;
 
-/** @type {{action: string, refresh: string, warnings: string[]}} */
-const notices = { action: "", refresh: "", warnings: [] };
-
-function showNotices() {
-  find("main").classList.toggle("stale", notices.refresh !== "");
-  const failures = [notices.action, notices.refresh].filter(Boolean).map((text) => element("p", "bad", text));
-  update(find("#notices"), [...failures, ...notices.warnings.map((text) => element("p", "warn", text))]);
-}
-
-/** @param {unknown} error */
-const reason = (error) => (error instanceof Refusal ? error.message : "the node does not answer");
-
-function signOut() {
+function signOut(why = "") {
   sessionStorage.clear();
+  sessionStorage.setItem("signed out", why);
   location.reload();
 }
 
-/** @param {import("./health.js").Health} [health] */
-const showHealth = (health) => update(find("#health"), health ? [element("span", `pill ${health[0]}`, health[1])] : []);
-
-/** @type {import("./views.js").Refresh | void} */
-let refreshView;
-
-/** @param {Session} session */
-async function refresh(session) {
-  const state = await readState(session.grant);
-  notices.warnings = state.warnings;
-  showHealth(state.health);
-  await refreshView?.(state);
+/** @param {string} why */
+function doubtNode(why) {
+  showOutOfDate(why);
+  findAnotherNode();
 }
 
-/** @param {string} why */
-function showOutOfDate(why) {
-  notices.refresh = `What you see is out of date: ${why}.`;
-  showHealth(["bad", "No answer"]);
-  showNotices();
+/** @param {unknown} error */
+function refreshFailed(error) {
+  if (isSignedOut(error)) signOut("You were signed out, because your token has been revoked.");
+  else doubtNode(reason(error));
 }
 
 /** @param {import("./api.js").Grant} grant */
 async function run(grant) {
-  /** @type {Session} */
+  /** @type {import("./health.js").State | undefined} */
+  let state;
+  let wake = () => {};
+  /** @type {import("./api.js").Session} */
   const session = {
     grant,
-    async act(action) {
-      notices.action = await action().then(() => "", (error) => `That failed: ${reason(error)}.`);
-      showNotices();
-      if (notices.action) find("#notices").scrollIntoView();
-    },
+    act: async (action) => showFailure(await action().then(() => "", (error) => `That failed: ${reason(error)}.`)),
+    refresh: () => refreshView(session, state).catch(refreshFailed),
   };
-  find("#who").textContent = [grant.name, grant.tenant, grant.read_only && "read-only"].filter(Boolean).join(" · ");
-  find("#sign-in").hidden = true;
-  find("main").hidden = find("#sign-out").hidden = false;
-  let wake = () => {};
-  const navigate = () => session.act(async () => {
-    const address = location.hash;
-    refreshView = undefined;
-    const opened = await openView(session);
-    if (address === location.hash) refreshView = opened;
-    wake();
-  });
-  addEventListener("hashchange", navigate);
-  await navigate();
-  for (;;) {
-    const overdue = setTimeout(() => showOutOfDate("the node has not answered yet"), overdueMS);
+
+  async function refreshAll() {
+    // A node without a majority is slow to say so, and the page then claims nothing that could be out of date.
+    const overdue = setTimeout(() => (state?.majority === false ? findAnotherNode() : doubtNode("the node has not answered yet")), overdueMS);
     try {
-      if (!document.hidden) await refresh(session);
-      notices.refresh = "";
-    } catch (error) {
-      if (error instanceof Refusal && error.status === 401) return signOut();
-      showOutOfDate(reason(error));
+      state = await readState(grant);
+      showState(state);
+      if (state.majority) learnNodes();
+      else findAnotherNode();
+      await refreshView(session, state);
+      showUpToDate();
     } finally {
       clearTimeout(overdue);
     }
-    showNotices();
+  }
+
+  find("#who").textContent = [grant.name, grant.tenant, grant.read_only && "read-only"].filter(Boolean).join(" · ");
+  find("#sign-in").hidden = true;
+  find("main").hidden = find("#sign-out").hidden = false;
+  addEventListener("hashchange", () => {
+    closeView();
+    session.refresh();
+  });
+  document.addEventListener("visibilitychange", () => document.hidden || wake());
+  session.refresh();
+  for (;;) {
+    if (document.hidden) showOutOfDate("the page was in the background");
+    else await refreshAll().catch(refreshFailed);
     await new Promise((resolve) => setTimeout((wake = () => resolve(0)), refreshMS));
   }
 }
 
 /** @param {string | null} token */
 async function signIn(token) {
+  find("#sign-in-error").textContent = sessionStorage.getItem("signed out");
+  sessionStorage.removeItem("signed out");
   try {
     if (token) {
       sessionStorage.setItem("token", token);
@@ -101,7 +86,7 @@ async function signIn(token) {
   find("#sign-in").hidden = false;
 }
 
-find("#sign-out").onclick = signOut;
+find("#sign-out").onclick = () => signOut();
 find("#sign-in").onsubmit = (event) => {
   event.preventDefault();
   signIn(/** @type {HTMLInputElement} */ (find("#token")).value.trim());

@@ -1,4 +1,5 @@
 // @ts-check
+import { Refusal } from "./api.js";
 import { element, find, link, update } from "./dom.js";
 import { views } from "./views.js";
 
@@ -15,7 +16,7 @@ function decoded(part) {
  * Opens the view that the address names, or else the first that the token may see.
  * @param {import("./api.js").Session} session
  */
-export async function openView(session) {
+async function openView(session) {
   const role = session.grant.tenant ? "tenant" : "operator";
   const offered = views.filter((view) => (view.role ?? role) === role);
   const [path, ...args] = location.hash.slice(2).split("/").map(decoded);
@@ -25,5 +26,33 @@ export async function openView(session) {
   document.title = `${chosen.title} · Stayline`;
   const root = element("div", "view");
   find("main").replaceChildren(root);
-  return (await chosen.module).open(root, session, chosen.path === path ? args : []);
+  const module = await chosen.module;
+  try {
+    if (root.isConnected) return await module.open(root, session, chosen.path === path ? args : []);
+  } catch (error) {
+    if (!(error instanceof Refusal && [403, 404].includes(error.status))) throw error;
+    root.append(element("section", "bad", `This cannot be shown: ${error.message}.`));
+  }
+}
+
+/** @type {ReturnType<typeof openView> | undefined} */
+let current;
+
+export function closeView() {
+  current = undefined;
+}
+
+/**
+ * Opens the view first, if it is closed or could not be opened.
+ * @param {import("./api.js").Session} session
+ * @param {import("./health.js").State | undefined} state
+ */
+export async function refreshView(session, state) {
+  const opening = (current ??= openView(session));
+  const refresh = await opening.catch((error) => {
+    if (current !== opening) return;
+    closeView();
+    throw error;
+  });
+  if (state && refresh && current === opening) await refresh(state);
 }

@@ -32,4 +32,4 @@ The 126 jobs of under 30 s held only 2,000, so giving them fewer cores would sav
 ## Rolls from two releases
 
 A second release doubled the tests of upgrades. One roll was then void in one of two runs of CI, since its lab ran 106 ms late and may run 100. Each roll is pinned to four cores, but the eight other tests of its package started their clusters on all of them.
-Those now run in the later stage. That they caused this lateness is inferred: the run kept no record of its cores. No limit changed.
+Those now run in the later stage. We took them for the cause, and [were wrong](a-host-that-stalls.md).

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/lab/scenario"
@@ -15,18 +16,28 @@ const (
 	leastRegistered = 0.99
 )
 
-// audioLateLimit is the lateness that could decide whether a limit on silence is kept.
+// audioLateLimit bounds what the lab's lateness can hide. A gap is measured less the time in which the lab did not send,
+// so the worst gap and the lateness together may exceed a limit by half at most, and the lateness alone not at all.
 func (j *judge) audioLateLimit() time.Duration {
-	limit := signalLateLimit
-	if ms, ok := j.scenario.Pass[scenario.SilenceMax]; ok {
-		limit = min(limit, scenario.Millis(ms/2).Duration())
+	figures := []scenario.Figure{scenario.SilenceMax}
+	if slices.ContainsFunc(j.faults, func(f *fault) bool { return f.plan.Expect == scenario.ExpectDrain }) {
+		figures = append(figures, scenario.DrainGapUnder)
 	}
-	for _, f := range j.faults {
-		if ms, ok := j.scenario.Pass[scenario.DrainGapUnder]; ok && f.plan.Expect == scenario.ExpectDrain {
-			limit = min(limit, scenario.Millis(ms/2).Duration())
+	limit := signalLateLimit
+	for _, figure := range figures {
+		if ms, ok := j.scenario.Pass[figure]; ok {
+			unused := max(0, ms-j.measured[figure])
+			limit = min(limit, scenario.Millis(min(ms, ms/2+unused)).Duration())
 		}
 	}
 	return limit
+}
+
+// judgeLateAudio needs every gap to have been judged.
+func (j *judge) judgeLateAudio() {
+	if limit := millis(j.audioLateLimit()); j.lab.AudioLate > limit {
+		j.void("the lab's audio ran %.0f ms late, and may run %.0f", j.lab.AudioLate, limit)
+	}
 }
 
 // judgeLab voids a run in which the lab was starved, lost a log, or did not reach the scenario's load.
@@ -60,9 +71,6 @@ func (j *judge) judgeLab() {
 		}
 		lab.Sent, lab.Received, lab.Drops = lab.Sent+s.last.Sent, lab.Received+s.last.Received, lab.Drops+s.last.Drops
 		lab.Registered, lab.Talking, lab.Skipped = lab.Registered+s.registered, lab.Talking+s.talking, lab.Skipped+s.last.Skipped
-	}
-	if limit := j.audioLateLimit(); audioLate > limit {
-		j.void("the lab's audio ran %.0f ms late, and may run %v", lab.AudioLate, limit)
 	}
 	if j.signalLate > signalLateLimit {
 		j.void("the lab's signalling ran %.0f ms late, and may run %v", lab.SignalLate, signalLateLimit)

@@ -86,6 +86,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 	j.judgeProbes()
 	j.judgeRegistrations()
 	j.judgeRecords()
+	j.judgeLateAudio()
 	return j.report()
 }
 

@@ -253,12 +253,21 @@ func TestVerdicts(t *testing.T) {
 	progress := func(p trace.Progress) func(*story) {
 		return func(y *story) { y.log(40, trace.Event{Progress: &p}) }
 	}
+	lateBeside := func(drainGapSeconds float64, late scenario.Millis) func(*story) {
+		return func(y *story) {
+			y.gap(drainedEnd, 31, 31+drainGapSeconds)
+			progress(trace.Progress{AudioLate: late.Duration()})(y)
+		}
+	}
 	for _, tc := range []struct {
 		name   string
 		want   judge.Verdict
 		doctor func(*story)
 	}{
-		{"late audio", judge.Void, progress(trace.Progress{AudioLate: 101 * time.Millisecond})},
+		{"audio later than a limit", judge.Void, lateBeside(0.04, 201)},
+		{"audio later than half a limit that was nearly reached", judge.Void, lateBeside(0.1995, 101)},
+		{"audio later than a gap leaves room for", judge.Void, lateBeside(0.15, 151)},
+		{"audio as late as a gap leaves room for", judge.Pass, lateBeside(0.15, 149)},
 		{"late signalling", judge.Void, progress(trace.Progress{SignalLate: time.Second})},
 		{"own drops", judge.Void, func(y *story) { y.events[len(y.events)-1].Progress.Drops = 11 }},
 		{"missing log", judge.Void, func(y *story) { y.observed.Shares = 2 }},

@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"syscall"
 	"testing"
-	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
@@ -49,6 +48,7 @@ func (s *site) strikeHolder(p *phone, strike fault) {
 
 // After a reset, baresip would not connect again before its next refresh, in ten minutes.
 func TestConnectionsOutliveTheirServer(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		transport     string
 		first, second fault
@@ -60,7 +60,7 @@ func TestConnectionsOutliveTheirServer(t *testing.T) {
 			if !isolated(t, "baresip", "linphonec", "nft", "ip") {
 				return
 			}
-			s := newSiteWithLease(t, config.ModeARP, time.Second) // A busy machine must not cost a second server its lease.
+			s := newSite(t, config.ModeARP)
 			behind := setup{server: 0, nat: true, Transport: c.transport}
 			ann, bob := s.newPhone(baresip, behind), s.newPhone(linphone, behind)
 			sources := [2]string{ann.source(), bob.source()}

@@ -54,7 +54,7 @@ func (c *routedCluster) write(name, text string) {
 }
 
 func newRoutedCluster(t *testing.T, r *racks, password string) *routedCluster {
-	c := &routedCluster{t: t, dir: t.ArtifactDir()}
+	c := &routedCluster{t: t, dir: nettest.MemoryDir(t)}
 	c.write("password", password+"\n")
 	var invitation string
 	for i, host := range []string{"198.18.1.11", "198.18.1.12", "198.18.2.11"} {
@@ -66,11 +66,10 @@ func newRoutedCluster(t *testing.T, r *racks, password string) *routedCluster {
 				"--bgp-as 65001 --bgp-peer-as 65000 --bgp-peers 198.18.1.2,198.18.1.3,198.18.2.2,198.18.2.3 --bgp-password-file %s/password", c.dir)
 		}
 		invitation += c.begin(m.Start, setUp)()
-		// The lease outlasts the stalls of a virtual machine on a crowded host.
 		file := fmt.Sprintf("s%d/node.yaml", i+1)
 		written, err := os.ReadFile(filepath.Join(c.dir, file))
 		nettest.Must(t, err)
-		c.write(file, regexp.MustCompile(`(?m)^lease: .*\n`).ReplaceAllString(string(written), "")+"lease: 160ms\n")
+		c.write(file, regexp.MustCompile(`(?m)^lease: .*\n`).ReplaceAllString(string(written), "")+fmt.Sprintln("lease:", lease))
 		c.machines, c.nodes = append(c.machines, m), append(c.nodes, c.command("serve --config s%d/node.yaml", i+1))
 		c.begin(m.Start, c.nodes[i])
 	}

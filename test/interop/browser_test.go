@@ -61,7 +61,7 @@ func withEachBrowserOn(t *testing.T, mode config.AddressMode, layout network.Con
 	for program, m := range map[string]*model{"chromium": chromium, "firefox-esr": firefox} {
 		t.Run(program, func(t *testing.T) {
 			if isolated(t, program, "node", "baresip", "linphonec", "sipp", "nft", "ip") {
-				test(newSiteOn(t, mode, config.DefaultLease, layout), m)
+				test(newSiteOn(t, mode, layout, func(node *config.Node) { node.Lease = config.DefaultLease }), m)
 			}
 		})
 	}

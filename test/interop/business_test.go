@@ -20,6 +20,7 @@ func (s *site) newParty(m *model, server network.Host, colleague *phone) party {
 
 // Each case holds and resumes three times: before a takeover, across it and after it.
 func TestHold(t *testing.T) {
+	t.Parallel()
 	for name, models := range map[string][2]*model{
 		"by_baresip": {baresip, linphone}, "by_baresip_of_carrier": {baresip, nil},
 		"by_linphone": {linphone, baresip}, "by_linphone_of_carrier": {linphone, nil},
@@ -55,6 +56,7 @@ type transfer struct {
 }
 
 func TestTransfer(t *testing.T) {
+	t.Parallel()
 	for name, how := range map[string]transfer{
 		"blind_by_baresip":             {baresip, linphone, baresip, false},
 		"blind_by_baresip_to_carrier":  {baresip, linphone, nil, false},

@@ -15,6 +15,7 @@ type fault func(*site, network.Host)
 
 func kill(s *site, host network.Host) {
 	nettest.Must(s.t, s.nodes[host].Process.Kill())
+	_ = s.nodes[host].Wait() // Until then its ports and files are taken.
 	s.repair = func() { s.boot(host) }
 }
 
@@ -34,9 +35,13 @@ func freeze(s *site, host network.Host) {
 	nettest.Must(s.t, s.nodes[host].Process.Signal(syscall.SIGCONT))
 }
 
-// partition leaves the server in reach of phones and carriers.
+// partition leaves the server in reach of phones and carriers, and lasts until 3 s after its fence.
 func partition(s *site, host network.Host) {
-	heal := s.cut(host, false)
+	heal, survivor := s.cut(host, false), s.api.At(s.cluster.Addresses()[(host+1)%servers])
+	eventually(s.t, "the server is fenced", func() bool {
+		status, err := survivor.Status(s.t.Context())
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return s.hostOf(node.Name) == host && node.Incarnation != 0 })
+	})
 	time.Sleep(3 * time.Second)
 	heal()
 }

@@ -40,6 +40,7 @@ func (c *client) faxTarget() (target netip.AddrPort) {
 
 // SIPp signals for both machines. The test sends the caller's UDPTL, and the callee echoes it.
 func TestFaxGoesOnThroughATakeover(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []config.AddressMode{config.ModeARP, config.ModeFixed} {
 		t.Run(string(mode), func(t *testing.T) {
 			if !isolated(t, "sipp") {

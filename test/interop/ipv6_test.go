@@ -3,7 +3,6 @@ package interop
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
@@ -11,12 +10,13 @@ import (
 )
 
 func TestAPhoneOnIPv6CallsOneOnIPv4ThroughTakeovers(t *testing.T) {
+	t.Parallel()
 	for transport, strike := range map[string]fault{"udp": kill, "tcp": kill, "tls": lose} {
 		t.Run(transport, func(t *testing.T) {
 			if !isolated(t, "baresip", "nft", "ip") {
 				return
 			}
-			s := newSiteOn(t, config.ModeARP, time.Second, network.Config{IPv6: true})
+			s := newSiteOn(t, config.ModeARP, network.Config{IPv6: true})
 			ann := s.newPhone(baresip, setup{server: 0, Transport: transport, IPv6: true})
 			bob, source := s.newPhone(baresip, setup{server: 1, nat: true}), ann.source()
 
@@ -40,7 +40,7 @@ func TestACallMovesToAnotherFixedIPv6Address(t *testing.T) {
 	if !isolated(t, "baresip") {
 		return
 	}
-	s := newSiteOn(t, config.ModeFixed, time.Second, network.Config{IPv6: true})
+	s := newSiteOn(t, config.ModeFixed, network.Config{IPv6: true})
 	ann, bob := s.newPhone(baresip, setup{server: 0, IPv6: true}), s.newPhone(baresip, setup{server: 1})
 	ann.call(bob)
 	nettest.Must(t, s.nodes[0].Process.Kill())
@@ -50,12 +50,13 @@ func TestACallMovesToAnotherFixedIPv6Address(t *testing.T) {
 }
 
 func TestACarrierOnIPv6ServesAPhoneOnIPv4(t *testing.T) {
+	t.Parallel()
 	for _, direction := range []string{"inbound", "outbound"} {
 		t.Run(direction, func(t *testing.T) {
 			if !isolated(t, "baresip", "sipp") {
 				return
 			}
-			s := newSiteOn(t, config.ModeARP, time.Second, network.Config{IPv6: true})
+			s := newSiteOn(t, config.ModeARP, network.Config{IPv6: true})
 			ann, c := s.newPhone(baresip, setup{server: 0}), s.newClient("carrier")
 			c.IP = network.IPv6(c.IP)
 			carrier := c.asCarrier(0, ann.Extension)

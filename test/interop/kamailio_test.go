@@ -33,6 +33,7 @@ func registers(kamailio *client) (all []register) {
 }
 
 func TestKamailioNeverHoldsTwoContactsOrAStaleOne(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		mode      config.AddressMode
 		transport string

@@ -72,6 +72,7 @@ func restart(s *site, host network.Host) {
 
 // Each phone meets each fault in a menu, in a message and in its mailbox.
 func TestMenusAndVoicemailGoOnThroughFaults(t *testing.T) {
+	t.Parallel()
 	faults := []fault{kill, freeze, restart}
 	for i, c := range []struct {
 		name  string

@@ -38,7 +38,7 @@ func (s *site) follow(language, command string, edits *strings.Replacer) {
 	}
 	path := filepath.Join(s.dir, block[2])
 	nettest.Must(s.t, os.WriteFile(path, []byte(edits.Replace(block[1])), 0o600))
-	args := append(strings.Fields(command), path, "--dir", filepath.Join(s.dir, "cluster"))
+	args := append(strings.Fields(command), path, "--dir", s.cluster.Dir)
 	if output, err := exec.Command(os.Getenv(binaryVariable), args...).CombinedOutput(); err != nil || strings.Contains(string(output), "warning") {
 		s.t.Fatalf("stayline %s: %v\n%s", command, err, output)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
+	"stayline/internal/lab/network"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/recording"
@@ -70,6 +71,12 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 		s.takeOver(strike)
 	}
 	talk(bob)
+	var lostAt time.Time
+	s.takeOver(func(s *site, host network.Host) {
+		lostAt = time.Now()
+		lose(s, host)
+	})
+	talk(bob)
 	pausedAt := s.ordersRecording("pause")
 	s.takeOver(kill)
 	ann.talksWith(bob)
@@ -102,19 +109,11 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 			t.Error("it has sound from the pause")
 		}
 	}
-	// A fault may cost less than the 100 ms from which a gap is listed. The caller never stops its tone, so its channel shows that.
-	reasons, hole, longest := []string{"pause"}, 0, 0
-	for _, frame := range frames[0][frameAt(talks[0][0]):frameAt(pausedAt)] {
-		if hole++; loud(frame) {
-			hole = 0
-		}
-		longest = max(longest, hole)
-	}
-	if t.Logf("the longest hole has %d frames", longest); longest > 5 {
-		reasons = append(reasons, "lost")
-	}
-	for _, reason := range reasons {
-		if !slices.ContainsFunc(made.Gaps, func(gap recording.ListedGap) bool { return gap.Reason == reason }) {
+	// A kill may cost less than the 100 ms from which a gap is listed, but a machine's loss costs a lease.
+	for reason, at := range map[string]time.Time{"pause": pausedAt, "lost": lostAt} {
+		if !slices.ContainsFunc(made.Gaps, func(gap recording.ListedGap) bool {
+			return gap.Reason == reason && gap.OffsetMS+gap.LengthMS > at.Sub(made.At).Milliseconds()
+		}) {
 			t.Errorf("it lists no gap for %q", reason)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 // The call rings on for a while after the machine's loss, and is answered in the middle of the freeze.
 func TestARingGroupRingsOnThroughFaults(t *testing.T) {
+	t.Parallel()
 	for _, transport := range []string{"udp", "tls"} {
 		t.Run(transport, func(t *testing.T) {
 			if !isolated(t, "baresip", "linphonec", "nft", "ip") {

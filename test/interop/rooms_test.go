@@ -43,6 +43,7 @@ func (s *site) strikeMixer(parties int, strike fault) {
 }
 
 func TestARoomKeepsItsPartiesAndMutesThroughFaults(t *testing.T) {
+	t.Parallel()
 	for mode, faults := range map[config.AddressMode][]fault{config.ModeARP: {kill, freeze, restart}, config.ModeFixed: {kill}} {
 		t.Run(string(mode), func(t *testing.T) {
 			if isolated(t, "baresip", "linphonec", "nft", "ip") {

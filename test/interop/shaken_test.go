@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
@@ -51,7 +50,7 @@ func secsipidx(t *testing.T, args ...string) string {
 func newSignedSite(t *testing.T) (*site, shakentest.Provider, *phone, carrier) {
 	provider := shakentest.New(t, "http://"+webAddress+"/chain.pem")
 	provider.FetchFrom = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
-	s := newSiteOn(t, config.ModeARP, 160*time.Millisecond, network.Config{}, func(node *config.Node) { node.Shaken = provider.Shaken })
+	s := newSiteOn(t, config.ModeARP, network.Config{}, func(node *config.Node) { node.Shaken = provider.Shaken })
 	s.serveWeb(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(provider.Chain) })
 	p := s.newPhone(baresip, setup{})
 	c := s.newCarrier(1, p.Extension)

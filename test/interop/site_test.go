@@ -55,15 +55,14 @@ func isolated(t *testing.T, programs ...string) bool {
 	return nettest.Rerun(t, network.Isolate)
 }
 
+// lease outlasts the stalls of a virtual machine, so that the only takeovers are those that a test causes and counts.
+const lease = time.Second
+
 func newSite(t *testing.T, mode config.AddressMode) *site {
-	return newSiteWithLease(t, mode, 160*time.Millisecond)
+	return newSiteOn(t, mode, network.Config{})
 }
 
-func newSiteWithLease(t *testing.T, mode config.AddressMode, lease time.Duration) *site {
-	return newSiteOn(t, mode, lease, network.Config{})
-}
-
-func newSiteOn(t *testing.T, mode config.AddressMode, lease time.Duration, layout network.Config, settings ...func(*config.Node)) *site {
+func newSiteOn(t *testing.T, mode config.AddressMode, layout network.Config, settings ...func(*config.Node)) *site {
 	s := &site{t: t, dir: t.ArtifactDir(), domain: domain, nextHost: servers, repair: func() {}}
 	var err error
 	layout.Sites = make([]int, servers+clients)
@@ -91,7 +90,7 @@ func newSiteOn(t *testing.T, mode config.AddressMode, lease time.Duration, layou
 		}
 	}
 	siptest.WriteCertificate(t, s.certificate(), nodes[0].SIP.TLSKey, names...)
-	s.cluster, err = localcluster.Create(filepath.Join(s.dir, "cluster"), nodes)
+	s.cluster, err = localcluster.Create(filepath.Join(nettest.MemoryDir(t), "cluster"), nodes)
 	nettest.Must(t, err)
 	t.Cleanup(func() { nettest.Must(t, localcluster.Panics(s.cluster.Dir)) })
 	for host := range network.Host(servers) {

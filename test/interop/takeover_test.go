@@ -32,6 +32,7 @@ func TestBaresipPhonesTalkThroughATakeover(t *testing.T) {
 }
 
 func TestCarrierCallsSurviveATakeover(t *testing.T) {
+	t.Parallel()
 	for _, direction := range []string{"inbound", "outbound"} {
 		t.Run(direction, func(t *testing.T) {
 			if !isolated(t, "baresip", "sipp") {
@@ -91,6 +92,7 @@ func TestWithFixedAddressesTheReinviteRestoresTheCall(t *testing.T) {
 }
 
 func TestPhonesBehindNATTalkThroughAMachineLoss(t *testing.T) {
+	t.Parallel()
 	for _, transport := range []string{"udp", "tls"} {
 		t.Run(transport, func(t *testing.T) {
 			if !isolated(t, "baresip", "linphonec", "nft", "ip") {
@@ -133,6 +135,7 @@ func TestPhonesBehindNATTalkThroughADrain(t *testing.T) {
 
 // After a reset, baresip would not connect again before its next refresh.
 func TestConnectionsAndARingingCallMoveInADrain(t *testing.T) {
+	t.Parallel()
 	for _, transport := range []string{"tcp", "tls"} {
 		t.Run(transport, func(t *testing.T) {
 			if !isolated(t, "baresip", "linphonec", "nft", "ip") {

@@ -78,6 +78,7 @@ type Refusal uint8
 const (
 	Taken Refusal = iota + 1 // A call has changed hands or, if it was to be admitted, has or had an owner.
 	Full                     // No call is admitted while too many records wait for the archives.
+	Stale                    // A phone of an Admit has changed.
 )
 
 // Saved answers a Save.

@@ -46,6 +46,7 @@ var (
 		command[PutNote, Noted](), early(command[Raise, Done]()),
 		command[Commit, Committed](),
 		command[Supersede, Committed](),
+		command[Admit, Committed](),
 	}
 	queries = []kind{
 		query[FindCall, Head](), query[GetCall, CallPage](), query[FindTakers, Takers](), query[ListShare, Share](), query[ListCalls, CallPage](),

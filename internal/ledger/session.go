@@ -77,6 +77,16 @@ func Ask[A any](s *Session, priority Priority, query Query[A], done func(A, erro
 	s.reads[priority.lane()].push(query, decoding(done))
 }
 
+// AskNearby is Ask for the nearest member's copy, which may be behind. It calls done only if it gets an answer.
+func AskNearby[A any](s *Session, query Query[A], done func(A)) {
+	receive := decoding(func(answer A, err error) {
+		if err == nil {
+			done(answer)
+		}
+	})
+	s.cfg.Log.ReadNearby(appendRequest(nil, query), func(result []byte) { receive(answersOf(result, nil)) })
+}
+
 func (p Priority) lane() int {
 	if p == Urgent {
 		return 1

@@ -36,10 +36,13 @@ func (in *incarnation) ledgerSession() *ledger.Session {
 func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done func([]byte, error)) {
 	commands := ledger.Commands(batch)
 	for i, command := range commands { // Faults and judges take a commit for the save that it is.
-		if commit, is := command.(*ledger.Commit); is {
-			commands[i] = &commit.Save
-		} else if next, is := command.(*ledger.Supersede); is {
-			commands[i] = &next.Commit.Save
+		switch command := command.(type) {
+		case *ledger.Commit:
+			commands[i] = &command.Save
+		case *ledger.Supersede:
+			commands[i] = &command.Commit.Save
+		case *ledger.Admit:
+			commands[i] = &command.Commit.Save
 		}
 	}
 	forCall := slices.ContainsFunc(commands, func(command any) bool {
@@ -89,6 +92,19 @@ func (l *ledgerLog) Read(_ context.Context, query []byte, urgent bool, done func
 	})
 }
 
+// ReadNearby gives the last answer again in a rough run, or if a story wants that, as a member does that is far behind.
+func (l *ledgerLog) ReadNearby(query []byte, done func([]byte)) {
+	w := l.world
+	if l.node.noStore || l.node.cut() {
+		return
+	}
+	if w.store.nearby[string(query)] == nil || !w.store.nearbyLags && !w.mishap(0.5) {
+		put(&w.store.nearby, string(query), w.store.ledger.Read(query))
+	}
+	answer := w.store.nearby[string(query)]
+	l.loop.later(w.delay(lateCommit), func() { done(answer) })
+}
+
 func (*ledgerLog) Poll(context.Context, []byte) ([]byte, error) { return nil, errors.ErrUnsupported }
 
 func (l *ledgerLog) lane(first int, urgent bool) *lane {
@@ -98,6 +114,9 @@ func (l *ledgerLog) lane(first int, urgent bool) *lane {
 	l.lanes[first].stalled = &l.world.store.ledgerStalled
 	if first == 0 && l.world.store.savesStalled > l.world.now {
 		l.lanes[first].stalled = &l.world.store.savesStalled
+	}
+	if first >= 2 && l.world.store.readsStalled > l.world.now {
+		l.lanes[first].stalled = &l.world.store.readsStalled
 	}
 	return &l.lanes[first]
 }

@@ -33,8 +33,13 @@ type replicas struct {
 	ledgerStalled time.Duration // Until when it waits, besides.
 	// savesStalled holds up only the writes to the ledger that are not urgent.
 	savesStalled time.Duration
+	// readsStalled holds up only its reads.
+	readsStalled time.Duration
 	// saveTime is how long slow disks make each of those take. They overlap, so it must never be lowered.
 	saveTime time.Duration
+	// nearby has the last answer to each query of ReadNearby. A story that sets nearbyLags gets no newer one.
+	nearby     map[string][]byte
+	nearbyLags bool
 	// drafts says when each may be delivered. It is nil while no mailbox needs tending.
 	drafts map[files.ID]time.Duration
 	// spoil, if a story sets it, decides whether a batch arrives whole, and what its result is.

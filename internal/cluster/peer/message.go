@@ -150,6 +150,8 @@ func (s *SIP) Received() call.Received {
 type Lookup struct {
 	Phone    call.Phone          `cbor:"1,keyasint"`
 	Contacts []registrar.Contact `cbor:"2,keyasint"`
+	// Premise is set if the contacts may be stale.
+	Premise registrar.Premise `cbor:"140,keyasint,omitzero" level:"2"`
 }
 
 // Parse sets Message from Data, unless it is set.

@@ -62,6 +62,11 @@ func (l *Log) Read(ctx context.Context, query []byte, _ bool, done func([]byte, 
 	done(l.locked(ctx, func() []byte { return l.State.Read(query) }))
 }
 
+// ReadNearby implements replica.Log.
+func (l *Log) ReadNearby(query []byte, done func([]byte)) {
+	l.Read(context.Background(), query, false, func(answer []byte, _ error) { done(answer) })
+}
+
 // Poll implements replica.Log.
 func (*Log) Poll(context.Context, []byte) ([]byte, error) { return nil, errors.ErrUnsupported }
 

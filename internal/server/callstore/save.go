@@ -1,6 +1,7 @@
 package callstore
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/records"
+	"stayline/internal/sip/registrar"
 	"stayline/internal/store"
 )
 
@@ -20,6 +22,9 @@ const saveRetry = 20 * time.Millisecond
 
 // ErrTaken refuses a save of a call that has changed hands, or the admission of one that has or had an owner.
 var ErrTaken = errors.New("the call has another owner")
+
+// ErrStale refuses an admission whose Premises do not hold.
+var ErrStale = errors.New("a phone has registered since it was looked up")
 
 // Write admits a call, saves it or ends it.
 type Write struct {
@@ -36,6 +41,8 @@ type Write struct {
 	Notes []notes.Txn
 	// Behind is set if an earlier save has no answer yet, and is where its version will be put. It needs level 2.
 	Behind *Version
+	// Premises are those of an admission that does not insist. They need level 2.
+	Premises []registrar.Premise
 }
 
 // Saved is the outcome of one Write.
@@ -72,9 +79,12 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 		dealResults(writes, answer.Results, saves)
 		done(saves, nil)
 	}
-	if slices.ContainsFunc(writes, func(w Write) bool { return w.Behind != nil }) {
+	switch {
+	case slices.ContainsFunc(writes, func(w Write) bool { return w.Behind != nil }):
 		s.supersede(command, writes, answered)
-	} else {
+	case len(writes[0].Premises) > 0:
+		s.admit(command, writes[0].Premises, answered)
+	default:
 		s.send(command, insist, answered)
 	}
 }
@@ -108,19 +118,15 @@ func (s *Store) refuse(id ident.CallID, done func([]Saved, error)) {
 
 func (s *Store) send(command *ledger.Commit, insist bool, done func(ledger.Committed, error)) {
 	s.submit(command, func(answer ledger.Committed, err error) {
-		switch {
-		case err != nil && insist:
+		if err != nil && insist {
 			s.env.Loop.After(saveRetry, func() { s.send(command, true, done) })
 			return
-		case err != nil:
-		case answer.Saved.Refusal == ledger.Taken:
-			err = ErrTaken
-		case answer.Saved.Refusal == ledger.Full:
-			err = store.ErrBusy
 		}
-		done(answer, err)
+		done(answer, cmp.Or(err, refusals[answer.Saved.Refusal]))
 	})
 }
+
+var refusals = map[ledger.Refusal]error{ledger.Taken: ErrTaken, ledger.Full: store.ErrBusy, ledger.Stale: ErrStale}
 
 func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 	saved.Owned = w.Owned

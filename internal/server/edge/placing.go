@@ -56,21 +56,22 @@ func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Ca
 	}
 	var wait loop.Timer
 	wait.Start(e.Loop, locateTime, func() { e.place(invite, e.Self) })
+	located := func(found peer.Lookup, err error) {
+		if !wait.Running() {
+			return
+		}
+		wait.Stop()
+		near := e.Self
+		if err == nil && len(found.Contacts) > 0 && len(found.Contacts[0].Flows) > 0 {
+			invite.SIP.Near, invite.SIP.Located = found.Contacts[0].Flows[0].Local.Addr(), &found
+			near = e.View.Addresses[invite.SIP.Near].Holder
+		}
+		e.place(invite, near)
+	}
 	e.Locate(phone, func(contacts []registrar.Contact, err error) {
-		e.Loop.Post(func() {
-			if !wait.Running() {
-				return
-			}
-			wait.Stop()
-			near := e.Self
-			if err == nil && len(contacts) > 0 && len(contacts[0].Flows) > 0 {
-				invite.SIP.Near = contacts[0].Flows[0].Local.Addr()
-				invite.SIP.Located = &peer.Lookup{Phone: phone, Contacts: contacts}
-				near = e.View.Addresses[invite.SIP.Near].Holder
-			}
-			e.place(invite, near)
-		})
+		e.Loop.Post(func() { located(peer.Lookup{Phone: phone, Contacts: contacts}, err) })
 	})
+	e.Owner.Store.LocateNearby(e.Directory(), phone, func(found peer.Lookup) { located(found, nil) })
 }
 
 // place sends an INVITE to the server that has or decides its call, or else to the one that is near.

@@ -31,15 +31,24 @@ type admitting struct {
 // Start begins a call with its authenticated first INVITE. It is refused if the store has not admitted it within
 // admission.Patience or, for an emergency call, for as long as its caller waits.
 func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP, emergency bool) {
-	c := o.host(&hosted{id: id, admitting: admitting{invite: invite, emergency: emergency}, near: invite.Near})
+	c := o.open(id, request, invite, emergency)
+	o.trace(c, invite)
+	o.run(c)
+	o.Router.Arrived(id)
+}
+
+// open returns a new call that has its INVITE to take.
+func (o *Owner) open(id ident.CallID, request *sipgo.Request, invite *peer.SIP, emergency bool) *hosted {
+	c := o.host(&hosted{
+		id: id, admitting: admitting{invite: invite, emergency: emergency}, locating: locating{request: request, exact: emergency}, near: invite.Near,
+		queue: []call.Event{call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller}},
+	})
 	o.guard(c, call.New(id))
 	if c.due = invite.At.Add(admission.Patience); emergency {
 		c.due = invite.At.Add(txn.Timeout)
 	}
 	c.patience.Start(o.Loop, c.due.Sub(o.Now()), func() { o.giveUp(c) })
-	o.trace(c, invite)
-	o.feed(c, call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller})
-	o.Router.Arrived(id)
+	return c
 }
 
 // Stalled reports whether the store has left a new call's write unanswered past that call's patience. Another would

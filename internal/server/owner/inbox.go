@@ -101,7 +101,9 @@ func (o *Owner) flushTrace(c *hosted) {
 
 func (o *Owner) feed(c *hosted, event call.Event) {
 	if o.runs(c) {
-		c.queue = append(c.queue, event)
+		if c.queue = append(c.queue, event); !c.admitted() {
+			c.keepEnding(event)
+		}
 		if _, routine := event.(call.Reported); !routine {
 			o.wake(c)
 		}

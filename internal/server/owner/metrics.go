@@ -15,4 +15,7 @@ var (
 	callsClaimed = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "stayline_calls_claimed_total", Help: "Calls claimed from another server, by takeover or handover.",
 	}, []string{"by"})
+	staleLookups = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_stale_lookups_total", Help: "New calls that were routed again, since the nearest member's copy of a phone was behind.",
+	})
 )

@@ -35,6 +35,7 @@ type Store interface {
 	FenceLedger(inc ident.Incarnation, done func(ledger.Fenced, error))
 	Find(id ident.CallID, done func(cluster.Head, error))
 	Takers(id ident.CallID, done func([]ident.CallID, error))
+	LocateNearby(dir directory.Directory, phone call.Phone, done func(peer.Lookup))
 }
 
 // Config is what an Owner needs.
@@ -123,6 +124,7 @@ type hosted struct {
 	background *step // Being saved, while the call goes on.
 
 	admitting // admitting.go
+	locating  // locating.go
 	anchoring // anchors.go
 	breakage  // broken.go
 

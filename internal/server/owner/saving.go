@@ -51,6 +51,10 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		writes[i] = o.beginSave(st)
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
+		if c := steps[0].call; errors.Is(err, callstore.ErrStale) && o.runs(c) && !c.overdue {
+			o.beginAgain(c)
+			return
+		}
 		for _, st := range steps {
 			if err != nil && (st.call.admitted() || !errors.Is(err, callstore.ErrTaken) && !errors.Is(err, store.ErrBusy)) {
 				o.lookForOrphan(st.call.id)
@@ -82,7 +86,7 @@ func (o *Owner) beginSave(st step) callstore.Write {
 	c.saveSoon.Stop()
 	write := callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
 	write.Owned.Audio, write.Insist, write.Txn, write.Notes = st.audio, c.emergency, st.effects.Txn, st.effects.Notes
-	write.Behind = c.supersede()
+	write.Behind, write.Premises = c.supersede(), c.premises
 	return write
 }
 
@@ -111,6 +115,7 @@ func (o *Owner) committed(st step, saved callstore.Saved) {
 	c := st.call
 	c.stored, c.epoch, c.via, c.invite = saved.Version, saved.Owned.Epoch, saved.Owned.Via, nil
 	c.value, c.summary, c.adopted = st.value, st.summary, nil
+	c.locating = locating{}
 	c.patience.Stop()
 	o.Routes.Learn(c.id, o.Self, c.epoch)
 	o.watchAddresses(c, saved.Owned.Summary, false)

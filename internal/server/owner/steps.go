@@ -13,11 +13,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/sip/lamps"
-	"stayline/internal/sip/registrar"
 )
-
-// locatedLife is how long the look-up that placed a call is taken for fresh. An INVITE can wait out an outage.
-const locatedLife = 100 * time.Millisecond
 
 // run steps the call until it has nothing to do or waits for the store.
 func (o *Owner) run(c *hosted) {
@@ -154,14 +150,7 @@ func (o *Owner) carryOut(st step) {
 func (o *Owner) ask(c *hosted, effects call.Effects) {
 	later := func(event call.Event) { o.Loop.Post(func() { o.feed(c, event) }) }
 	for _, phone := range effects.Locate {
-		if in := c.invite; in != nil && in.Located != nil && in.Located.Phone == phone && o.Now().Sub(in.At) < o.Allow(locatedLife, 3) {
-			later(call.Located{Phone: phone, Contacts: in.Located.Contacts})
-			in.Located = nil
-			continue
-		}
-		o.Locate(phone, func(contacts []registrar.Contact, err error) {
-			later(call.Located{Phone: phone, Contacts: contacts, Err: err})
-		})
+		o.locate(c, phone)
 	}
 	for _, host := range effects.Resolve {
 		o.Resolve(host, func(remotes []netip.AddrPort) { later(call.Resolved{Host: host, Remotes: remotes}) })

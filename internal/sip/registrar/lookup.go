@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/ledger"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/auth"
@@ -16,23 +17,44 @@ import (
 // It passes over those of an earlier password, which their holder may not have removed yet.
 func Lookup(session *ledger.Session, dir directory.Directory, tenant, extension string, done func([]Contact, error)) {
 	ledger.Ask(session, ledger.Usual, &ledger.GetPhone{Path: pathOf(tenant, extension)}, func(phone ledger.Phone, refused error) {
-		bindings, err := decode(phone, netip.Addr{})
-		var contacts []Contact
-		for _, binding := range bindings {
-			if !binding.provisioned(dir) {
-				continue
-			}
-			i := slices.IndexFunc(contacts, func(c Contact) bool { return c.Device == binding.Device })
-			if i < 0 {
-				i, contacts = len(contacts), append(contacts, Contact{URI: binding.URI, Device: binding.Device})
-				if binding.Sleeps && canPush(dir, tenant) {
-					contacts[i].LastAwake = binding.StoredAt
-				}
-			}
-			contacts[i].Flows = append(contacts[i].Flows, binding.Flow)
-		}
+		contacts, err := contactsOf(phone, dir, tenant)
 		done(contacts, cmp.Or(refused, err))
 	})
+}
+
+// Premise names the state of an extension that a look-up found.
+type Premise struct {
+	Path   string       `cbor:"1,keyasint"`
+	Serial ident.Serial `cbor:"2,keyasint"`
+}
+
+// LookupNearby is Lookup in a copy that may be behind, and may never answer. It gives no device that sleeps, since a push
+// cannot be taken back.
+func LookupNearby(session *ledger.Session, dir directory.Directory, tenant, extension string, done func([]Contact, Premise)) {
+	ledger.AskNearby(session, &ledger.GetPhone{Path: pathOf(tenant, extension)}, func(phone ledger.Phone) {
+		contacts, err := contactsOf(phone, dir, tenant)
+		if err == nil && !slices.ContainsFunc(contacts, func(c Contact) bool { return !c.LastAwake.IsZero() }) {
+			done(contacts, Premise{phone.Path, phone.Serial})
+		}
+	})
+}
+
+func contactsOf(phone ledger.Phone, dir directory.Directory, tenant string) (contacts []Contact, _ error) {
+	bindings, err := decode(phone, netip.Addr{})
+	for _, binding := range bindings {
+		if !binding.provisioned(dir) {
+			continue
+		}
+		i := slices.IndexFunc(contacts, func(c Contact) bool { return c.Device == binding.Device })
+		if i < 0 {
+			i, contacts = len(contacts), append(contacts, Contact{URI: binding.URI, Device: binding.Device})
+			if binding.Sleeps && canPush(dir, tenant) {
+				contacts[i].LastAwake = binding.StoredAt
+			}
+		}
+		contacts[i].Flows = append(contacts[i].Flows, binding.Flow)
+	}
+	return contacts, err
 }
 
 // Sources is Lookup for a Guard. It gives none if the store cannot be read.

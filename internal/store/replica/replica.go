@@ -55,6 +55,9 @@ type Log interface {
 	Propose(ctx context.Context, batch []byte, urgent bool, done func(result []byte, err error))
 	// Read is like Propose, but asks Machine.Read. The answer reflects every result that anyone had by then.
 	Read(ctx context.Context, query []byte, urgent bool, done func(answer []byte, err error))
+	// ReadNearby asks Machine.Read at the nearest member, which may be behind. It never blocks, tries once, and calls done
+	// from any goroutine if it gets an answer. It keeps the query.
+	ReadNearby(query []byte, done func(answer []byte))
 	// Poll returns the first answer of Machine.Read that is not nil, from any member that is in touch with a leader.
 	// That member may be behind the one that answered last, so the query says how far the caller has come.
 	Poll(ctx context.Context, query []byte) (answer []byte, err error)

@@ -24,19 +24,23 @@ type Client struct {
 	tasks  sync.WaitGroup
 	// Each lane has a connection of its own, so that none waits behind another's batches or answers.
 	urgent, writes, reads *lane
+	nearby                chan nearbyRead
 }
 
 var _ replica.Log = (*Client)(nil)
 
 // Dial returns at once, and connects to the root's members in the background until ctx ends or Close is called.
 func Dial(ctx context.Context, root *etcd.Client) *Client {
-	c := &Client{root: root}
+	c := &Client{root: root, nearby: make(chan nearbyRead, maxNearby)}
 	ctx, c.cancel = context.WithCancel(ctx)
 	c.pool = newPool(root, &c.tasks)
 	c.tasks.Go(func() { c.pool.follow(ctx) })
 	for _, l := range []**lane{&c.urgent, &c.writes, &c.reads} {
 		*l = newLane(c.pool)
 		c.tasks.Go(func() { (*l).run(ctx) })
+	}
+	for range nearbyReaders {
+		c.tasks.Go(func() { c.readNearby(ctx) })
 	}
 	return c
 }

@@ -76,4 +76,7 @@ At 410942af, 25,000 usual, 5,000 harsh and 2,500 silent seeds from 31020000 had 
 | Queue race 744, 1.3 s short | A site was lost 0.45 s after a caller's ACK, which had come just after a save of 0.48 s began. | The judge was wrong: its time for a save ignored the distance between sites. |
 | 31034736, a doubt | A move of 0.4 s lost a BYE's first copy, and the network its third. | None. It had stopped failing, since it plays differently. |
 
+Room seed 20 later showed the first row's cause again. A caller's ACK waited out the saves of a timer and of the transaction that this began, the site was lost, and the bill was 1.4 s short.
+Every step runs the timers, so a timer's own step is now left out when a message is next.
+
 **Tests.** `TestSeedsThatOnceGaveAShortBill`, `TestSeedsThatOnceGaveANeedlessDoubt`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

@@ -41,10 +41,15 @@ func (o *Owner) run(c *hosted) {
 
 func (o *Owner) idle(c *hosted) bool { return o.runs(c) && !c.busy && !o.Outages.Suspended() }
 
-// begin takes the call's next event.
+// begin takes the call's next event. Every step runs the timers, so no message waits out the saves of a Tick.
 func (c *hosted) begin() call.Event {
 	event := c.queue[0]
 	c.queue, c.busy = slices.Delete(c.queue, 0, 1), true
+	if _, tick := event.(call.Tick); tick && len(c.queue) > 0 {
+		if _, message := c.queue[0].(call.Received); message {
+			return c.begin()
+		}
+	}
 	return event
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"stayline/internal/base/codec"
@@ -249,4 +250,17 @@ func TestAForcedMemberKeepsItsLogAndForks(t *testing.T) {
 	})
 	c.Stop(1)
 	expect(t, c.LedgerClient(t), length, 2)
+}
+
+func TestTheNearestMemberComesToAnswerWithWhatWasWritten(t *testing.T) {
+	t.Parallel()
+	c := storetest.New(t, 3)
+	c.Up(1, 2, 3)
+	log := c.LedgerClient(t)
+	place := storetest.Append(t, log, noise(1))
+	var seen atomic.Bool
+	storetest.Eventually(t, "it has the batch", func() bool {
+		log.ReadNearby(storetest.Query(place), func(answer []byte) { seen.CompareAndSwap(false, answer != nil) })
+		return seen.Load()
+	})
 }

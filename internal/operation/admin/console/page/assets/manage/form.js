@@ -66,7 +66,9 @@ class Form {
    */
   async read(named) {
     const response = await this.ask(named);
-    return { thing: await response.json(), tag: response.headers.get("ETag") ?? "", secrets: response.headers.get("Stayline-Secrets")?.split(",") ?? [] };
+    const tag = response.headers.get("ETag");
+    if (!tag?.startsWith('"')) throw new Refusal(501, "the answer has no strong ETag, so a change could undo somebody else’s; upgrade the node, or let the proxy pass that header");
+    return { thing: await response.json(), tag, secrets: response.headers.get("Stayline-Secrets")?.split(",") ?? [] };
   }
 
   /**

@@ -9,26 +9,40 @@ import (
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"stayline/internal/provision/directory"
 )
 
-// preconditions are those of a write (RFC 9110 §13.1). Each is a list of entity tags, or "*".
-type preconditions struct{ ifMatch, ifNoneMatch string }
+// preconditions are those of a write (RFC 9110 §13.1). Each header is a list of entity tags, or "*".
+type preconditions struct {
+	ifMatch, ifNoneMatch string
+	required             bool
+}
 
 type preconditionsKey struct{}
 
 // takePreconditions lets an operation check them with provisioningAPI.unchanged.
 func takePreconditions(operation *huma.Operation) {
+	const conditional = "conditional"
 	header := func(name, description string) *huma.Param {
 		return &huma.Param{Name: name, In: "header", Description: description, Schema: &huma.Schema{Type: huma.TypeString}}
 	}
 	operation.Parameters = []*huma.Param{
 		header("If-Match", "The ETag of a GET. The answer is 412 if the thing has changed since."),
 		header("If-None-Match", "With *, the answer is 412 if the thing exists."),
+		{
+			Name: conditional, In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean},
+			Description: "The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.",
+		},
 	}
 	operation.Middlewares = append(operation.Middlewares, func(call huma.Context, next func(huma.Context)) {
-		next(huma.WithValue(call, preconditionsKey{}, preconditions{call.Header("If-Match"), call.Header("If-None-Match")}))
+		request, _ := humago.Unwrap(call)
+		query := request.URL.Query()
+		given := preconditions{call.Header("If-Match"), call.Header("If-None-Match"), query.Has(conditional) && query.Get(conditional) != "false"}
+		query.Del(conditional) // The library refuses what the operation's input lacks.
+		request.URL.RawQuery = query.Encode()
+		next(huma.WithValue(call, preconditionsKey{}, given))
 	})
 }
 
@@ -51,6 +65,8 @@ func (s *provisioningAPI) unchanged(ctx context.Context, snapshot *directory.Sna
 	}
 	given, tag := ctx.Value(preconditionsKey{}).(preconditions), s.entityTag(snapshot, ref)
 	switch {
+	case given == preconditions{required: true}:
+		return refuse(http.StatusPreconditionRequired, "the request has neither If-Match nor If-None-Match")
 	case given.ifMatch != "" && !listsTag(given.ifMatch, tag):
 		return refuse(http.StatusPreconditionFailed, "%s was changed or deleted after you read it", ref)
 	case listsTag(strings.ReplaceAll(given.ifNoneMatch, "W/", ""), tag):

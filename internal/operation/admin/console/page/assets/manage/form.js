@@ -57,15 +57,22 @@ class Form {
     return this.kind.name(this.draft);
   }
 
-  /** @type {(thing: Thing, options?: Parameters<typeof send>[1]) => Promise<Response>} */
-  ask = (thing, options) => send(this.kind.at(thing), { query: this.kind.query?.(thing), timeoutMS, ...options });
+  /**
+   * @param {string} method
+   * @param {Thing} [body]
+   */
+  write(method, body) {
+    const { kind, draft, stored } = this;
+    const headers = { [stored ? "If-Match" : "If-None-Match"]: stored?.tag ?? "*" };
+    return send(kind.at(draft), { method, query: { ...kind.query?.(draft), conditional: "true" }, headers, body, timeoutMS });
+  }
 
   /**
    * @param {Thing} named
    * @returns {Promise<Stored>}
    */
   async read(named) {
-    const response = await this.ask(named);
+    const response = await send(this.kind.at(named), { query: this.kind.query?.(named) });
     const tag = response.headers.get("ETag");
     if (!tag?.startsWith('"')) throw new Refusal(501, "the answer has no strong ETag, so a change could undo somebody else’s; upgrade the node, or let the proxy pass that header");
     return { thing: await response.json(), tag, secrets: response.headers.get("Stayline-Secrets")?.split(",") ?? [] };
@@ -108,6 +115,8 @@ class Form {
     if (!(error instanceof Refusal) || mayPass(error)) {
       this.unsure = true;
       this.say("", `${explained(error)} The change may not have been made. It is safe to try again.`);
+    } else if (error.causes[0]?.location === "query.conditional") {
+      this.say("", "Nothing was saved, because the node that answered has not been upgraded yet.");
     } else if (error.status === 412 && !this.stored) {
       this.say(this.kind.keys[0], sentence(error.message) + (this.unsure ? " Your earlier try may have added it." : ""));
     } else {
@@ -137,9 +146,7 @@ class Form {
     const loss = stored && this.kind.loses?.(base, draft);
     if (!this.complete() || (loss && !(await confirmed("Save", loss)))) return;
     try {
-      const response = await (stored
-        ? this.ask(base, { method: "PATCH", headers: { "If-Match": stored.tag }, body: mergePatch(base, draft) })
-        : this.ask(draft, { method: "PUT", headers: { "If-None-Match": "*" }, body: draft }));
+      const response = await (stored ? this.write("PATCH", mergePatch(base, draft)) : this.write("PUT", draft));
       const advice = await this.kind.advice?.(draft, !stored);
       this.done(`${sentence(`${this.name} was ${stored ? "saved" : "added"}`)} ${advice || ""}`, (await response.json()).warnings);
     } catch (error) {
@@ -167,7 +174,7 @@ class Form {
   async remove() {
     if (!this.stored || !(await confirmed(`Delete ${this.name}`, this.kind.loses?.(this.base) || "This cannot be undone."))) return;
     try {
-      await this.ask(this.base, { method: "DELETE", headers: { "If-Match": this.stored.tag } });
+      await this.write("DELETE");
     } catch (error) {
       if (!(error instanceof Refusal) || ![404, 412].includes(error.status)) throw error;
       if (error.status === 412) {

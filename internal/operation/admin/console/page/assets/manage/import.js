@@ -6,6 +6,7 @@ import { choice, oneOf, toggle } from "./controls.js";
 import { drawPart } from "./fields.js";
 import { attempt, explained, finish, heading, make, problem, sentence, task } from "./frame.js";
 import { tableOf } from "./list.js";
+import { settled } from "./picker.js";
 
 /**
  * @typedef {import("./edits.js").Thing} Thing
@@ -45,6 +46,9 @@ async function post({ kind, file, tenant = "", move_numbers = false }, dryRun) {
   return (await send(`imports/${kind}`, { method: "POST", query, body: file, timeoutMS })).json();
 }
 
+/** @param {string} message One that was written for the command line. */
+const withoutFlags = (message) => message.replace(/give --tenant.*/, "choose one under “Into the tenant”").replace("use --move-numbers", "tick “Let numbers move”");
+
 /** @type {(imported: Imported, confirm: HTMLElement) => import("../dom.js").Content[]} */
 function preview({ added, updated, items, rows, format, ignored = [], notes = [], warnings = [] }, confirm) {
   const { table, fill } = tableOf([
@@ -59,7 +63,7 @@ function preview({ added, updated, items, rows, format, ignored = [], notes = []
   return [
     element("div", "heading", element("h2", "", "Preview"), items.length > 0 ? confirm : ""),
     element("p", "", `Rows read${format ? ` from ${format}` : ""}: ${count(rows)}. To add: ${count(added)}. To update: ${count(updated)}. Nothing has been changed yet.`),
-    ...remarks.map((remark) => element("p", "note warn", sentence(remark))),
+    remarks.length > 0 ? element("ul", "note warn", ...remarks.map((remark) => element("li", "", sentence(remark)))) : "",
     table,
     more > 0 ? element("p", "faint", `And ${count(more)} more.`) : "",
   ];
@@ -74,20 +78,22 @@ export const importing = {
     // A preview goes as soon as what it was made from changes.
     const draft = new Proxy(/** @type {Thing} */ ({ kind: "phones" }), { set: (...change) => (outcome.replaceChildren(), Reflect.set(...change)) });
     /** @param {unknown} error */
-    const refused = (error) => outcome.replaceChildren(problem(explained(error)), ...(error instanceof Refusal ? error.causes : []).map(({ message }) => problem(message)));
+    const refused = (error) => outcome.replaceChildren(problem(explained(error)), ...(error instanceof Refusal ? error.causes : []).map(({ message }) => problem(withoutFlags(message))));
     async function check() {
       if (!draft.file) throw new Refusal(422, "choose a file first");
       if (draft.file.size > largestMB * 2 ** 20) throw new Refusal(413, `the file may have ${largestMB} MB at most; split it, or use “stayline import”`);
+      const waiting = element("p", "faint", "Checking the sheet…");
+      outcome.replaceChildren(waiting);
       const content = await draft.file.arrayBuffer().catch(() => Promise.reject(new Refusal(422, "the file has changed; choose it again")));
       const given = { ...draft, file: new File([content], draft.file.name, { type: "text/csv" }) };
       const done = (/** @type {Imported} */ { added, updated, warnings }) => finish(address, `The sheet was imported: ${count(added)} added, ${count(updated)} updated.`, warnings);
-      outcome.replaceChildren(...preview(await post(given, true), task("Import", () => post(given, false).then(done, refused), { className: "primary" })));
+      waiting.replaceWith(...preview(await post(given, true), task("Import", () => post(given, false).then(done, refused), { className: "primary" })));
     }
     const button = make("button", {}, "Preview");
     const form = make("form", {}, ...parts.map((part) => drawPart(part, { draft, secrets: [], tenant: () => "", writes: true })), button);
     form.onsubmit = (event) => {
       event.preventDefault();
-      attempt(button, () => check().catch(refused));
+      attempt(button, () => settled.then(check).catch(refused));
     };
     root.replaceChildren(...heading("Import", "An import adds and updates, and never deletes. It is applied whole or not at all."), form, outcome);
   },

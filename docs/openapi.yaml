@@ -3399,6 +3399,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -3468,6 +3473,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -3510,6 +3520,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -4218,6 +4233,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -4287,6 +4307,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -4329,6 +4354,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -5301,6 +5331,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - explode: false
           in: query
           name: tenant
@@ -5380,6 +5415,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - explode: false
           in: query
           name: tenant
@@ -5427,6 +5467,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - explode: false
           in: query
           name: tenant
@@ -5746,6 +5791,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -5815,6 +5865,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -5857,6 +5912,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -6022,6 +6082,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6101,6 +6166,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6148,6 +6218,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6379,6 +6454,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6458,6 +6538,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6505,6 +6590,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6552,6 +6642,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6631,6 +6726,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6678,6 +6778,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6725,6 +6830,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6804,6 +6914,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6851,6 +6966,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6898,6 +7018,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -6977,6 +7102,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -7024,6 +7154,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -7149,6 +7284,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -7228,6 +7368,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -7275,6 +7420,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: tenant
           required: true
@@ -7672,6 +7822,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -7741,6 +7896,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true
@@ -7783,6 +7943,11 @@ paths:
           name: If-None-Match
           schema:
             type: string
+        - description: The answer is 428 without one of those headers. A node of an earlier release, which would ignore them, refuses this parameter.
+          in: query
+          name: conditional
+          schema:
+            type: boolean
         - in: path
           name: name
           required: true

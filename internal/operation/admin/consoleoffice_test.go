@@ -3,11 +3,15 @@ package admin
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
 	"stayline/internal/operation/admin/api"
@@ -67,12 +71,15 @@ func TestAnOfficeIsManagedOnThePage(t *testing.T) {
 	t.Parallel()
 	m := manager{page{newHarness(t), browser(t)}}
 	m.atLevelTwo()
+	m.do(emulation.SetFocusEmulationEnabled(true)) // A headless window has no focus, so nothing in it would lose that.
 	_, token := m.issue(api.Grant{Name: "acme", Tenant: "acme"})
 	m.addsAPhone(token)
 	m.editsBesideSomebodyElse(token)
 	m.addsAMenu(token)
 	m.importsASheet()
 	m.onlyReads()
+	m.hasEveryField()
+	deletesTheChosenSound(newStage(m.ctx, t))
 }
 
 const annsName = `Ann <img src=x onerror=alert(1)>`
@@ -161,5 +168,61 @@ func (m manager) onlyReads() {
 	for view, heading := range map[string]string{"office/acme/phones/edit/100": "Phone 100", "office/acme/groups/new": "Ring groups", "setup/import": "Tenants"} {
 		m.visit(token, view, heading)
 		m.check(view+" has nothing that writes", `!$("main :is(.add, input:not([type=search]), select, button:not(.pager *))")`)
+	}
+}
+
+func (m manager) hasEveryField() {
+	var forms map[string][]string
+	m.do(chromedp.Evaluate(`Promise.all(["office", "setup"].map((tab) => import("./assets/manage/" + tab + "-kinds.js"))).then((tabs) => window.forms = Object.fromEntries(
+		tabs.flatMap(({kinds}) => Object.values(kinds)).map(({path, parts}) => [path, parts.flatMap(({fields}) => fields.map(({path}) => path.replace(/^keys\..$/, "keys")))]))); 0`, nil))
+	m.until("window.forms")
+	m.do(chromedp.Evaluate("forms", &forms))
+	for kind, thing := range map[string]any{
+		"phones": directory.Phone{}, "groups": directory.Group{}, "menus": directory.Menu{}, "queues": directory.Queue{}, "rooms": directory.Room{}, "parking": directory.Parking{},
+		"numbers": directory.NumberRow{}, "tenants": directory.Tenant{}, "trunks": directory.Trunk{}, "routes": directory.Route{}, "emergency": directory.Emergency{},
+	} {
+		wanted := slices.DeleteFunc(pathsOf(reflect.TypeOf(thing), ""), func(path string) bool {
+			outer, _, _ := strings.Cut(path, ".")
+			return slices.Contains([]string{"ha1", "ha1_sha256", "prompts", "night", "music"}, path) && kind != "queues" || kind == "tenants" && forms[outer] != nil
+		})
+		slices.Sort(wanted)
+		if slices.Sort(forms[kind]); !slices.Equal(slices.Compact(forms[kind]), wanted) {
+			m.Errorf("the form of %s, in console/page/assets/manage, has %q and not %q", kind, forms[kind], wanted)
+		}
+	}
+}
+
+func pathsOf(thing reflect.Type, prefix string) (paths []string) {
+	for field := range thing.Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if field.Type.Kind() == reflect.Pointer && field.Type.Elem().Kind() == reflect.Struct {
+			paths = append(paths, pathsOf(field.Type.Elem(), name+".")...)
+		} else {
+			paths = append(paths, prefix+name)
+		}
+	}
+	return paths
+}
+
+// The two rows of each list look the same.
+func deletesTheChosenSound(s stage) {
+	m := manager{s.page}
+	item := func(id string) string {
+		return fmt.Sprintf(`{"id": %q, "extension": "100", "from": %q, "from_name": "", "to": "100", "at": "2027-01-08T12:00:00Z", "length_ms": 61000}`, id, annsName)
+	}
+	for _, list := range []string{"messages", "recordings"} {
+		s.answer(list, listOf("", item("first"), item("second")))
+		s.handle(list+"/second", func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodDelete {
+				s.answer(list, listOf("", item("first")))
+			}
+			w.WriteHeader(http.StatusNoContent)
+		})
+		s.do(chromedp.Navigate("about:blank"))
+		s.visit("office/acme/" + list)
+		m.shows("main tbody", annsName, "1:01")
+		m.press("main tr:nth-child(2) .danger")
+		m.press("#confirm[open] .primary")
+		m.until(`document.querySelectorAll("main tbody tr").length === 1`)
 	}
 }

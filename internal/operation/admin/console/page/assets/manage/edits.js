@@ -56,13 +56,14 @@ export function mergePatch(before, after) {
  * @param {Thing} base
  * @param {Thing} mine
  * @param {Thing} theirs
+ * @param {string[]} sent Paths of a save that got no answer. They count as edits even if the user has changed them back.
  */
-export function rebase(base, mine, theirs) {
+export function rebase(base, mine, theirs, sent) {
   const merged = structuredClone(theirs);
   const theirPaths = differences(base, theirs);
   /** @type {Set<string>} */
   const conflicts = new Set();
-  for (const path of differences(base, mine)) {
+  for (const path of [...differences(base, mine), ...sent]) {
     const other = theirPaths.find((their) => within(path, their) || within(their, path));
     const outer = other && within(path, other) ? other : path;
     if (other && !same(valueAt(mine, outer), valueAt(theirs, outer))) conflicts.add(outer);

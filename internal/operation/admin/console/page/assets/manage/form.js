@@ -32,8 +32,8 @@ class Form {
   base = {};
   /** @type {Thing} */
   draft = {};
-  /** Whether a write got no answer. */
-  unsure = false;
+  /** @type {string[]} The edits of writes that got no answer. */
+  unconfirmed = [];
 
   /**
    * @param {import("./things.js").Kind} kind
@@ -98,7 +98,10 @@ class Form {
     if (this.node.ariaBusy) return;
     clearProblems(this.node);
     this.node.ariaBusy = "true";
+    const parts = this.node.querySelectorAll("fieldset, details");
+    parts.forEach((part) => part.toggleAttribute("inert", true)); // An edit made now would be lost.
     await work().catch((error) => this.refused(error));
+    parts.forEach((part) => part.toggleAttribute("inert", false));
     this.node.ariaBusy = null;
     const first = this.node.querySelector(".field:has(.problem)");
     if (!first) return;
@@ -113,12 +116,12 @@ class Form {
   /** @param {unknown} error */
   refused(error) {
     if (!(error instanceof Refusal) || mayPass(error)) {
-      this.unsure = true;
+      this.unconfirmed.push(...differences(this.stored ? this.base : {}, this.draft));
       this.say("", `${explained(error)} The change may not have been made. It is safe to try again.`);
     } else if (error.causes[0]?.location === "query.conditional") {
       this.say("", "Nothing was saved, because the node that answered has not been upgraded yet.");
     } else if (error.status === 412 && !this.stored) {
-      this.say(this.kind.keys[0], sentence(error.message) + (this.unsure ? " Your earlier try may have added it." : ""));
+      this.say(this.kind.keys[0], sentence(error.message) + (this.unconfirmed.length > 0 ? " Your earlier try may have added it." : ""));
     } else {
       for (const { location = "", message } of error.causes.length > 0 ? error.causes : [{ message: error.message }]) {
         const path = location.replace(/^body\./, "");
@@ -158,16 +161,17 @@ class Form {
   /** Takes in what somebody else has saved, and reports whether the user's edits leave all of that standing. */
   async catchUp() {
     const stored = await this.read(this.base);
-    const { merged, conflicts } = rebase(this.base, this.draft, stored.thing);
+    const who = `While you were editing, ${this.unconfirmed.length > 0 ? "your earlier try or " : ""}somebody else`;
+    const { merged, conflicts } = rebase(this.base, this.draft, stored.thing, this.unconfirmed.splice(0));
     const secrets = this.fields.filter(({ type, path }) => type.secret && valueAt(merged, path) !== undefined);
     this.draw(stored, stored.thing, merged);
     const again = " Save again to replace that with yours, or cancel to keep it.";
     for (const path of conflicts) {
       const theirs = this.fields.find((field) => field.path === path)?.type.show(valueAt(stored.thing, path), { tenant: () => stored.thing[this.kind.tenantField ?? "tenant"] });
-      const words = ["While you were editing, somebody else changed this", ...(theirs === undefined ? [] : [" to: ", element("strong", "", theirs || "nothing")]), ".", again];
-      if (!blame(this.node, path, ...words)) this.say("", `While you were editing, somebody else changed ${path}.${again}`);
+      const words = [`${who} changed this`, ...(theirs === undefined ? [] : [" to: ", element("strong", "", theirs || "nothing")]), ".", again];
+      if (!blame(this.node, path, ...words)) this.say("", `${who} changed ${path}.${again}`);
     }
-    for (const { path } of secrets) this.say(path, `While you were editing, somebody else saved ${this.name}, and may have changed this too.${again}`);
+    for (const { path } of secrets) this.say(path, `${who} saved ${this.name}, and may have changed this too.${again}`);
     return conflicts.length + secrets.length === 0;
   }
 

@@ -14,7 +14,7 @@ import { download, fetchSound, player } from "./sound.js";
 
 /** @param {number} ms */
 function minutes(ms) {
-  const seconds = Math.ceil(ms / 1000);
+  const seconds = Math.max(1, Math.floor(ms / 1000));
   return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
 }
 

@@ -247,7 +247,8 @@ const rooms = {
 const parking = {
   ...withExtension("parking", "parking", 700, () => ({ slots: ["701", "702", "703"] })),
   title: "Parking",
-  about: "A call that is transferred to the parking extension waits in a slot, and any phone takes it by dialling that slot. An office has one parking.",
+  about: "A call that is transferred to the parking extension waits in a slot, and any phone takes it by dialling that slot.",
+  single: true,
   empty: "Parking is not set up yet.",
   columns: [["Slots", ({ slots }) => slots.join(", ")], ["Rings back after", ({ return_s }) => `${return_s ?? 120} seconds`]],
   parts: [{

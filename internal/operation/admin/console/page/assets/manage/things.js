@@ -21,6 +21,7 @@ import { pagedList, searchBox } from "./list.js";
  * @property {import("./list.js").Column[]} columns
  * @property {import("./fields.js").Part[]} parts
  * @property {string} [empty]
+ * @property {boolean} [single] A tenant has one at most.
  * @property {(tenant: string) => Thing | Promise<Thing>} [fresh] A new one. Without it, none can be added or deleted.
  * @property {(tenant: string) => Thing} [only] Names the one that there is, which needs no list.
  * @property {(before: Thing, after?: Thing) => string | false} [loses] What a change or a deletion takes with it.
@@ -40,6 +41,7 @@ function openList(kind, root, { address, tenant }, adds) {
     empty: () => (search.value ? "Nothing matches your search." : (kind.empty ?? `There are no ${kind.title.toLowerCase()} yet.`)),
   });
   const add = adds ? [Object.assign(link(`Add ${kind.one}`, ...address, "new"), { className: "add" })] : [];
+  root.classList.toggle("single", Boolean(kind.single));
   root.replaceChildren(...heading(kind.title, kind.about, ...add), element("div", "filters", search), list.node);
   return list.retry;
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"strings"
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
@@ -46,6 +47,12 @@ func targetAt(snapshot *directory.Snapshot, tenant string, to directory.Destinat
 	return target, exists && ref.Kind != directory.KindParking
 }
 
+// inTarget also takes a kind before the extension, as in "mailbox 200".
+func (q search) inTarget(target api.Target) bool {
+	rest, hasKind := strings.CutPrefix(strings.TrimPrefix(strings.ToLower(string(q)), "ring "), target.Kind)
+	return q.in(string(target.Destination), target.Name) || hasKind && search(strings.TrimSpace(rest)).in(string(target.Destination))
+}
+
 // search puts an exact match first, so that longer extensions never crowd it out, and mailboxes last.
 func (in *destinationsInput) search(snapshot *directory.Snapshot) (found []api.Target) {
 	exact, exists := targetAt(snapshot, in.Tenant, directory.Destination(in.Search))
@@ -60,11 +67,11 @@ func (in *destinationsInput) search(snapshot *directory.Snapshot) (found []api.T
 				break
 			}
 			target := api.Target{Destination: directory.Destination(ref.Name), Kind: kind.String(), Name: snapshot.Title(ref)}
-			if room > 0 && target != exact && in.Search.in(ref.Name, target.Name) {
+			if room > 0 && target != exact && in.Search.inTarget(target) {
 				found, room = append(found, target), room-1
 			}
 			target.Destination, target.Kind = directory.MailboxOf(ref.Name), mailboxKind
-			if len(mailboxes) < in.Each && target != exact && in.Search.in(string(target.Destination), target.Name) {
+			if len(mailboxes) < in.Each && target != exact && in.Search.inTarget(target) {
 				if _, has := snapshot.Mailbox(in.Tenant, ref.Name); has {
 					mailboxes = append(mailboxes, target)
 				}

@@ -123,6 +123,8 @@ func TestThingsAndDestinationsAreFoundByName(t *testing.T) {
 		{"GET /v1/phones?q=LEE", "", 200, `[{"tenant":"acme","extension":"20","name":"Ann Lee","voicemail":{}}]`},
 		{find + "?q=ann", "", 200, "[" + ann + "," + mailbox + "]"},
 		{find + "?q=20&each=1", "", 200, "[" + ann + `,{"destination":"120","kind":"phone"},{"destination":"200","kind":"group"},` + mailbox + "]"},
+		{find + "?q=Mailbox+20", "", 200, "[" + mailbox + "]"},
+		{find + "?q=ring+group", "", 200, `[{"destination":"200","kind":"group"}]`},
 		{find + "?only=voicemail:20,voicemail:120,999", "", 200, "[" + mailbox + "]"},
 	})
 	if _, header, _ := h.raw(h.client, "GET /v1/tenants/acme/phones/20", ""); header.Get("Stayline-Secrets") != "voicemail.pin" {

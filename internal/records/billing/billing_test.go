@@ -2,6 +2,7 @@ package billing
 
 import (
 	"encoding/csv"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,39 @@ func TestACallersTextStaysTextInCSV(t *testing.T) {
 		rows, _ := csv.NewReader(strings.NewReader(out.String())).ReadAll()
 		if err != nil || len(rows) != 2 || rows[1][3] != want || rows[1][13] != want {
 			t.Errorf("%q became %q, %v", name, rows, err)
+		}
+	}
+}
+
+func TestCSVHasTheStaysInQueuesAfterTheReleasedColumns(t *testing.T) {
+	call := records.Record{Legs: []records.Leg{{}, {SIPCallID: "a"}, {SIPCallID: "b"}}, Queues: []records.Visit{
+		{Queue: "600", WaitMS: 30_000, Outcome: records.Overflowed},
+		{Queue: "601", WaitMS: 4000, Outcome: records.Answered, Agent: "101", SIPCallID: "a", TalkMS: 9000},
+		{Queue: "602", WaitMS: 500, Outcome: records.Answered, Agent: "102", SIPCallID: "b", TalkMS: 70_000},
+	}}
+	abandoned := records.Record{Queues: []records.Visit{call.Queues[0], {Queue: "601", WaitMS: 2000, Outcome: records.Abandoned}}}
+	added := func(r records.Record, byLeg bool) (added [][]string) {
+		var out strings.Builder
+		if err := WriteCSV(&out, func(yield func(records.Record, error) bool) { yield(r, nil) }, byLeg); err != nil {
+			t.Fatal(err)
+		}
+		rows, err := csv.NewReader(strings.NewReader(out.String())).ReadAll()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, row := range rows {
+			added = append(added, row[map[bool]int{false: 19, true: 22}[byLeg]:])
+		}
+		return added
+	}
+	for want, got := range map[string][][]string{
+		`[[queue queue_outcome wait_ms agent talk_ms queues] [601 answered 34000 101 9000 [{"tenant":"","queue":"600"`: added(call, false),
+		"[601 abandoned 32000  0 [{": added(abandoned, false),
+		"queues] [     ]]":           added(records.Record{}, false),
+		"[[queue wait_ms agent] [  ] [601 4000 101] [602 500 102]]": added(call, true),
+	} {
+		if !strings.Contains(fmt.Sprint(got), want) {
+			t.Errorf("want %s in %v", want, got)
 		}
 	}
 }

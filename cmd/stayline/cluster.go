@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/operation/admin/console"
 	"stayline/internal/operation/localcluster"
 )
 
@@ -53,6 +54,11 @@ func clusterUpCommand(dir *string) *cobra.Command {
 		if err = errors.Join(err, cluster.Certify()); err != nil {
 			return err
 		}
+		page, closePage, err := console.Open(cluster.Client(), 0)
+		if err != nil {
+			return err
+		}
+		defer closePage()
 		cmd.PrintErrf("starting %d nodes\n", len(cluster.Nodes))
 		return cluster.Up(cmd.Context(), binary, cmd.ErrOrStderr(), func() {
 			for _, node := range cluster.Nodes {
@@ -60,6 +66,7 @@ func clusterUpCommand(dir *string) *cobra.Command {
 					fmt.Fprintf(cmd.OutOrStdout(), "%s sip:%s\n", node.Name, netip.AddrPortFrom(ip, node.SIP.Port))
 				}
 			}
+			cmd.PrintErrln("the web page is at", page)
 			cmd.PrintErrf("the cluster takes calls; try `stayline status --dir %s`, and stop it with Ctrl-C\n", *dir)
 		})
 	}

@@ -43,6 +43,12 @@ The first try set `IPV6_MTU` around the send. In the test, whose path drops pack
 
 The gap of 105 ms lost no packet, hit ends on IPv4 too, and came 0.3 s into the drain, when the addresses leave the interface. It did not come again, and its cause is not known.
 
-With the router's IPv6 sessions left out, calls on IPv4 outlived the loss (106 ms). But every server counted as unfit, so nothing was lent and the drain was refused. Standing by family would mend that.
+With the router's IPv6 sessions left out, calls on IPv4 outlived the loss (106 ms). But every server counted as unfit, so nothing was lent and the drain was refused.
+
+A server now publishes the family for which it has no session, and an address whose family every server lacks is no fault of its holder. In the same run the lease was then lent after 80 ms,
+the worst silence was 130 ms, and the drain left a gap of 60 ms (one run, with BIRD, on a crowded machine; its verdict is void, since the phones on IPv6 cannot register). Two other rules were weighed and not built:
+
+- A standing between steady and unfit. Whether such a server relieves another would depend on the other's standing, in the plan, the drain and the API.
+- A server excuses itself when all are unfit, with nothing new published. The first to do so looks fit, and is given every IPv6 address. It would also keep them when another server's session came up.
 
 The scenario first failed by its own fault: it drained and stopped a second member of three while the first was still lost.

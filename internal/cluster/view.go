@@ -58,6 +58,8 @@ type Server struct {
 	Segments []netip.Prefix `cbor:"181,keyasint,omitempty" level:"1"`
 	// MixersFull says that its rooms take no more parties.
 	MixersFull bool `cbor:"150,keyasint,omitzero" level:"2"`
+	// Unrouted names a family of service addresses, "IPv4" or "IPv6", for which it has no BGP session.
+	Unrouted string `cbor:"160,keyasint,omitzero" level:"2"`
 	// Tries, while its ends are silent, counts the holders in a row that have found them so.
 	Tries uint8          `cbor:"183,keyasint,omitzero" level:"2"`
 	Rev   store.Revision `cbor:"-"`

@@ -67,6 +67,11 @@ func (in *incarnation) Mend(ip netip.Addr) error {
 // Unfit implements health.Service.
 func (in *incarnation) Unfit() error { return in.mover.Unfit() }
 
+// Routed implements health.Service.
+func (in *incarnation) Routed(ip netip.Addr) bool {
+	return in.node.routers == nil || in.node.routers.Carry(ip)
+}
+
 // openMover ends the incarnation when its interface is deleted, since its sockets and filters are bound to that.
 func (in *incarnation) openMover() (err error) {
 	n := in.node

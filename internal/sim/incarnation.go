@@ -282,6 +282,9 @@ func (in *incarnation) Unfit() error {
 	return nil
 }
 
+// Routed implements health.Service.
+func (*incarnation) Routed(netip.Addr) bool { return true }
+
 // silence is known only where a story has blocked the audio ports.
 func (r *relay) silence(ip netip.Addr) (length time.Duration, ends int) {
 	for at := range r.anchors {

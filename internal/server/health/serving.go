@@ -13,6 +13,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -53,6 +54,8 @@ type Service interface {
 	Mend(ip netip.Addr) error
 	// Unfit says why no further address could be served here.
 	Unfit() error
+	// Routed is false where addresses are announced to routers, and no session carries this one's family.
+	Routed(ip netip.Addr) bool
 }
 
 // ServingConfig is what a Serving needs.
@@ -181,15 +184,45 @@ func (s *Serving) Check() {
 		return
 	}
 	maps.DeleteFunc(s.tenures, func(ip netip.Addr, _ *tenure) bool { return !s.Addresses.Holds(ip) })
-	fault := s.Service.Unfit()
-	for _, address := range s.View.SortedAddresses() {
-		if s.Addresses.Holds(address.IP) {
+	fault, addresses := s.Service.Unfit(), s.View.SortedAddresses()
+	stranded := s.strandedFamily(addresses)
+	for _, address := range addresses {
+		switch {
+		case !s.Addresses.Holds(address.IP):
+		case inet.FamilyName(address.IP) == stranded && fault == nil:
+			s.keepStranded(address)
+		default:
 			if err := s.check(address); fault == nil && err != nil {
 				fault = fmt.Errorf("%s is not served: %w", address.IP, err)
 			}
 		}
 	}
 	s.report(fault)
+}
+
+// strandedFamily notes the family that this server cannot announce, and returns it if no other server can.
+func (s *Serving) strandedFamily(sorted []cluster.Address) string {
+	s.Entry.Unrouted = ""
+	for i, address := range sorted {
+		if (i == 0 || !inet.SameFamily(address.IP, sorted[i-1].IP)) && !s.Service.Routed(address.IP) {
+			s.Entry.Unrouted = inet.FamilyName(address.IP)
+		}
+	}
+	for _, other := range s.View.Servers {
+		if other.Incarnation != s.Self && !other.Fenced && other.Unrouted != s.Entry.Unrouted {
+			return ""
+		}
+	}
+	return s.Entry.Unrouted
+}
+
+// keepStranded holds an address that no server could serve. That is not held against this one, which serves the other family.
+func (s *Serving) keepStranded(address cluster.Address) {
+	delete(s.tenures, address.IP) // Its waits begin with the first session.
+	if address.Giver != 0 {
+		s.Arrived(address) // Nothing comes to the giver that it could pass on.
+	}
+	s.Raise(Unserved, fmt.Sprintf("%s is not served: no server has a BGP session over %s", address.IP, inet.FamilyName(address.IP)))
 }
 
 // check gives an address up if that is due, and returns its fault.

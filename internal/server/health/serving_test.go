@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"testing"
@@ -21,10 +22,11 @@ import (
 // drawn is a Service in which no step fails.
 type drawn struct{ Addresses }
 
-func (drawn) Holds(netip.Addr) bool { return true }
-func (drawn) Drawn(netip.Addr) bool { return true }
-func (drawn) Mend(netip.Addr) error { return nil }
-func (drawn) Unfit() error          { return nil }
+func (drawn) Holds(netip.Addr) bool  { return true }
+func (drawn) Drawn(netip.Addr) bool  { return true }
+func (drawn) Mend(netip.Addr) error  { return nil }
+func (drawn) Routed(netip.Addr) bool { return true }
+func (drawn) Unfit() error           { return nil }
 
 func TestAnAddressWhoseIdlePhonesAreSilentAfterATakeoverIsGivenUp(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -73,7 +75,7 @@ func serving(address cluster.Address, cfg ServingConfig, inspect func(*part.Env)
 	}
 	cfg.Outages, cfg.Addresses, cfg.Raise = NewOutages(cfg.Env, nil), drawn{}, func(trouble.Kind, string) {}
 	cfg.Outages.SetLeased(true)
-	cfg.Entry, cfg.ReachJudges = new(Entry), func(time.Duration) bool { return false }
+	cfg.Entry, cfg.ReachJudges = cmp.Or(cfg.Entry, new(Entry)), func(time.Duration) bool { return false }
 	cfg.GiveUp = func(_ netip.Addr, _ ident.Incarnation, n int) { *refusals = append(*refusals, n) }
 	s := NewServing(cfg)
 	s.NoteAnswer(sip.Flow{Local: netip.AddrPortFrom(address.IP, 5060)})
@@ -122,6 +124,32 @@ func TestAFaultThatAllSharedCountsFromWhenAnotherServerRecovers(t *testing.T) {
 	}
 	if clock.Advance(giveUpAfter); len(*refusals) == 0 {
 		t.Error("it keeps the address")
+	}
+}
+
+// unrouted is a Service that has a session, but not for its address's family.
+type unrouted struct{ denied }
+
+func (unrouted) Routed(netip.Addr) bool { return false }
+
+func TestAFamilyThatNoServerCanAnnounceMakesNoneUnfit(t *testing.T) {
+	var env *part.Env
+	entry, arrived := new(Entry), false
+	clock, refusals := serving(cluster.Address{Giver: 2}, ServingConfig{
+		Service: unrouted{}, Entry: entry, Arrived: func(cluster.Address) { arrived = true },
+	}, func(e *part.Env) { env = e })
+	standingBeside := func(unrouted string) cluster.Standing {
+		env.View.Servers[2] = cluster.Server{Incarnation: 2, Standing: cluster.Steady, Unrouted: unrouted}
+		env.SetView(env.View)
+		clock.Advance(2 * giveUpAfter)
+		return decide(env.View, env.View.Servers[1], entry.Findings, env.Now(), time.Hour, 0)
+	}
+	clock.Advance(2 * ProbeEvery)
+	if standing := standingBeside(entry.Unrouted); standing != cluster.Steady || !arrived || len(*refusals) > 0 {
+		t.Errorf("while both lack the session it is %v, and gave up %d times; the giver may go: %t", standing, len(*refusals), arrived)
+	}
+	if standing := standingBeside(""); standing != cluster.Unfit || len(*refusals) == 0 {
+		t.Errorf("once the other has a session it is %v, and gave up %d times", standing, len(*refusals))
 	}
 }
 

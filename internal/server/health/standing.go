@@ -34,6 +34,8 @@ type Findings struct {
 	// FaultSince is zero while Serving finds no fault. For Rest after it has given an address up, the server wants none.
 	FaultSince, GaveUpAt time.Time
 	Rest                 time.Duration
+	// Unrouted is Serving's too.
+	Unrouted string
 	// Stored says that the store has taken a heartbeat of this incarnation.
 	Stored bool
 	// MixersFull is the relay's.
@@ -63,7 +65,9 @@ func (e *Entry) Publish() {
 	was := e.View.Servers[e.Self]
 	self := e.View.Locate(was, e.Located)
 	self.Ends, self.ProbesWork = e.Ends, e.ProbesWork
-	self.MixersFull = e.MixersFull && e.View.Level >= level.Two
+	if e.View.Level >= level.Two {
+		self.MixersFull, self.Unrouted = e.MixersFull, e.Unrouted
+	}
 	if self.Tries = 0; e.Ends.Silent() && e.View.Level >= level.Two {
 		self.Tries = e.Tries + 1
 	}

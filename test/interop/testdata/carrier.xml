@@ -30,7 +30,10 @@
 {{if .Calls}}
   <send retrans="500"><![CDATA[
       INVITE sip:[service]@[remote_ip] SIP/2.0{{template "request" .}}
-      To: <sip:[service]@[remote_ip]>
+      To: <sip:{{or .To "[service]"}}@[remote_ip]>
+{{- if .CalledParty}}
+      P-Called-Party-ID: {{.CalledParty}}
+{{- end}}
 {{- if .Identity}}
       Identity: {{.Identity}}
 {{- end}}

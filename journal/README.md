@@ -129,6 +129,8 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 
 - [provisioning-as-a-table](provisioning-as-a-table.md): All provisioning as one immutable table.
 - [features-in-the-directory](features-in-the-directory.md): One interface for groups, menus, parking and their like.
+- [other-systems-exports](other-systems-exports.md): Importing the extensions of FreePBX, FusionPBX and 3CX.
+- [called-number](called-number.md): Where a carrier's INVITE has the number that was called.
 - [admin-trust](admin-trust.md): How commands trust a cluster and find a working node.
 - [changing-the-secret](changing-the-secret.md): Changing the secret without dropping a call.
 - [what-counts-as-working](what-counts-as-working.md): What the web page may show as working.

@@ -2,7 +2,6 @@ package interop
 
 import (
 	"testing"
-	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/provision/directory"
@@ -20,7 +19,7 @@ func TestTheCalledNumberIsReadFromTheTrunksHeader(t *testing.T) {
 			if !isolated(t, "baresip", "sipp") {
 				return
 			}
-			s := newSiteWithLease(t, config.ModeARP, time.Second)
+			s := newSite(t, config.ModeARP)
 			s.addPhone(directory.Phone{Extension: "0"})
 			p, c := s.newPhone(baresip, setup{}), s.newCarrier(0, "0")
 			s.apply(directory.File{

@@ -19,6 +19,7 @@ contents:
   - {src: packaging/fail2ban.conf, dst: /usr/share/doc/stayline/fail2ban.conf}
   - {src: packaging/hook-aws, dst: /usr/share/doc/stayline/hook-aws}
   - {src: docs/, dst: /usr/share/doc/stayline, type: tree}
+  - {src: scenarios/, dst: /usr/share/stayline/scenarios, type: tree}
   - {src: LICENSE, dst: /usr/share/doc/stayline/copyright}
   - {dst: /etc/stayline, type: dir}
 scripts:

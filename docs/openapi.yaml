@@ -9,6 +9,9 @@ components:
           description: The end of its last queue call or offer, or its last change of status.
           format: date-time
           type: string
+        name:
+          description: That of its phone.
+          type: string
         queues:
           items:
             type: string
@@ -4585,6 +4588,13 @@ paths:
           in: query
           name: tenant
           schema:
+            type: string
+        - description: A time zone, such as America/Chicago. The counts then leave out the callers who had left by its last midnight.
+          explode: false
+          in: query
+          name: today
+          schema:
+            description: A time zone, such as America/Chicago. The counts then leave out the callers who had left by its last midnight.
             type: string
       responses:
         "200":

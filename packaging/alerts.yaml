@@ -99,7 +99,7 @@ groups:
         expr: stayline_task_failing == 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "Voicemail is held up at {{ $labels.task }} on {{ $labels.instance }}"}
+        annotations: {summary: "The task {{ $labels.task }} is held up on {{ $labels.instance }}"}
       - alert: StaylineMailWaits
         expr: max(min_over_time(stayline_voicemail_mails_waiting[30m])) > 0 and sum(increase(stayline_voicemail_mails_total{outcome="failed"}[30m])) > 0
         labels: {severity: ticket}

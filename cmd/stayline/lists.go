@@ -20,6 +20,7 @@ var filters = map[string]struct{ flag, usage string }{
 	"extension": {"extension", "only this extension's; needs --tenant"},
 	"call_id":   {"call", "only those of the call with this id"},
 	"address":   {"address", "only those at this service address"},
+	"today":     {"today", "count only since midnight in this time `zone`, such as America/Chicago"},
 }
 
 func init() {

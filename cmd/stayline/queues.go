@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	listCommand(root, "queues", "List queues with their callers and agents", "/v1/queue-reports", []string{"tenant"},
+	listCommand(root, "queues", "List queues with their callers and agents", "/v1/queue-reports", []string{"tenant", "today"},
 		"TENANT EXTENSION NAME WAITING LONGEST AGENTS_IN FREE JOINED ANSWERED ABANDONED CALLED_BACK OVERFLOWED", func(r queues.Report) []any {
 			longest := (time.Duration(r.LongestWaitMS) * time.Millisecond).Round(time.Second)
 			return []any{r.Tenant, r.Extension, r.Name, r.Waiting, longest, r.AgentsIn, r.AgentsFree, r.Joined, r.Answered, r.Abandoned, r.CalledBack, r.Overflowed}

@@ -192,6 +192,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		return err
 	}
 	group.Go(func() error { return n.deliver(ctx) })
+	group.Go(func() error { return n.readQueues(ctx) })
 	if n.shelf, err = marks.Listen(ctx, n.cfg.Endpoint, n.store.TLS(), n.log); err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ const (
 type Agent struct {
 	Tenant    string       `json:"tenant"`
 	Agent     string       `json:"agent"`
+	Name      string       `json:"name,omitempty" doc:"That of its phone."`
 	Queues    []string     `json:"queues"`
 	Status    queue.Status `json:"status" enum:"in,out,paused"`
 	State     State        `json:"state" enum:"idle,ringing,busy,wrap_up,missed,unavailable"`
@@ -57,8 +58,8 @@ func (c Centre) Describe(ctx context.Context, agents []Agent) error {
 	survey, named := &ledger.Survey{Tenant: c.tenant(), All: true}, map[string]*Agent{}
 	for i, agent := range agents {
 		named[agent.Agent] = &agents[i]
-		if _, isPhone := c.Directory.Phone(c.Tenant, agent.Agent); isPhone {
-			survey.Phones = append(survey.Phones, agent.Agent)
+		if phone, isPhone := c.Directory.Phone(c.Tenant, agent.Agent); isPhone {
+			survey.Phones, agents[i].Name = append(survey.Phones, agent.Agent), phone.Name
 		} else {
 			survey.Numbers = append(survey.Numbers, agent.Agent)
 		}

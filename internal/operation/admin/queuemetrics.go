@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,7 +35,7 @@ func queueDesc(name, help string) *prometheus.Desc {
 // collectQueues stops where the ledger does not answer, which stayline_store_reachable shows.
 func (s stateCollector) collectQueues(ctx context.Context, out chan<- prometheus.Metric) {
 	for dir, after := s.Provisioning.Current(), ""; ; {
-		reports, last, err := queueReports(ctx, s.Ledger, dir, "", after, math.MaxInt)
+		reports, last, err := queueReports(ctx, s.Ledger, dir, "", after, math.MaxInt, time.Time{})
 		if after = last; err != nil || reports == nil {
 			return
 		}

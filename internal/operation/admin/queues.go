@@ -13,6 +13,7 @@ import (
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/queues"
+	"stayline/internal/records/billing"
 	"stayline/internal/store/replica"
 )
 
@@ -36,21 +37,46 @@ func centreOf(log replica.Log, dir directory.Directory, tenant string) queues.Ce
 	return queues.Centre{Log: log, Directory: dir, Tenant: tenant, Now: clock.Now()}
 }
 
-// queueReports describes up to limit of the queues after a cursor, all of one tenant. It returns the cursor of the last.
-func queueReports(ctx context.Context, log replica.Log, dir *directory.Snapshot, tenant, after string, limit int) ([]queues.Report, string, error) {
-	var some []directory.Queue
+// queueReports describes up to limit of the queues after a cursor, and returns the cursor of the last. A zero midnight counts all callers.
+func queueReports(ctx context.Context, log replica.Log, dir *directory.Snapshot, tenant, after string, limit int, midnight time.Time) ([]queues.Report, string, error) {
+	var tenants []string
+	some := map[string][]directory.Queue{}
 	for ref := range dir.Refs(directory.KindQueue, tenant, after) {
-		if tenant = cmp.Or(tenant, ref.Tenant); ref.Tenant != tenant || len(some) == limit {
+		if limit--; limit < 0 || some[ref.Tenant] == nil && len(tenants) == queues.TenantsAtOnce {
 			break
 		}
-		q, _ := dir.Queue(tenant, ref.Name)
-		some, after = append(some, q), ref.Cursor()
+		if some[ref.Tenant] == nil {
+			tenants = append(tenants, ref.Tenant)
+		}
+		q, _ := dir.Queue(ref.Tenant, ref.Name)
+		some[ref.Tenant], after = append(some[ref.Tenant], q), ref.Cursor()
 	}
-	if some == nil {
-		return nil, after, nil
-	}
-	reports, err := centreOf(log, dir, tenant).Reports(ctx, some)
+	reports, err := queues.Gather(ctx, tenants, func(ctx context.Context, tenant string) ([]queues.Report, error) {
+		if midnight.IsZero() {
+			return centreOf(log, dir, tenant).Reports(ctx, some[tenant])
+		}
+		return centreOf(log, dir, tenant).ReportsSince(ctx, some[tenant], midnight)
+	})
 	return reports, after, err
+}
+
+type reportsInput struct {
+	Paging
+	Tenant string `query:"tenant"`
+	Today  string `query:"today" doc:"A time zone, such as America/Chicago. The counts then leave out the callers who had left by its last midnight."`
+}
+
+// lastMidnight is zero for no zone.
+func lastMidnight(zone string) (time.Time, error) {
+	if zone == "" {
+		return time.Time{}, nil
+	}
+	always, err := billing.Selection{Zone: zone}.Period()
+	if err != nil {
+		return time.Time{}, refuse(http.StatusBadRequest, "%v", err)
+	}
+	today, err := billing.Selection{Zone: zone, Since: clock.Now().In(always.Zone).Format(time.DateOnly)}.Period()
+	return today.Since, err
 }
 
 type queuesInput struct {
@@ -66,12 +92,16 @@ func (s *queuesAPI) open(ctx context.Context, in *queuesInput) (dir *directory.S
 	return dir, tenant, after, cmp.Or(forbidden, bad, err)
 }
 
-func (s *queuesAPI) listQueueReports(ctx context.Context, in *queuesInput) (api.Page[queues.Report], error) {
+func (s *queuesAPI) listQueueReports(ctx context.Context, in *reportsInput) (api.Page[queues.Report], error) {
 	page := api.Page[queues.Report]{Items: []queues.Report{}}
-	dir, tenant, after, err := s.open(ctx, in)
-	for began := time.Now(); err == nil && len(page.Items) < in.Limit && time.Since(began) < pageTime; {
+	midnight, err := lastMidnight(in.Today)
+	if err != nil {
+		return page, err
+	}
+	dir, tenant, after, err := s.open(ctx, &queuesInput{in.Paging, in.Tenant})
+	for began := time.Now(); err == nil && len(page.Items) < in.Limit && (len(page.Items) == 0 || time.Since(began) < pageTime); {
 		var some []queues.Report
-		if some, after, err = queueReports(ctx, s.Ledger, dir, tenant, after, in.Limit-len(page.Items)); some == nil {
+		if some, after, err = queueReports(ctx, s.Ledger, dir, tenant, after, in.Limit-len(page.Items), midnight); some == nil {
 			return page, err
 		}
 		page.Items = append(page.Items, some...)
@@ -117,29 +147,40 @@ func (s *queuesAPI) listQueueCallers(ctx context.Context, in *callersInput) (api
 	return api.Page[queues.Waiter]{Items: waiters, Next: cursorAfter(next)}, err
 }
 
-func (s *queuesAPI) listAgents(ctx context.Context, in *queuesInput) (api.Page[queues.Agent], error) {
-	page, began := api.Page[queues.Agent]{Items: []queues.Agent{}}, time.Now()
-	dir, tenant, after, err := s.open(ctx, in)
-	if err != nil {
-		return page, err
-	}
+// agentsAfter lists up to limit agents by tenant, and returns the cursor of the last.
+func (s *queuesAPI) agentsAfter(dir *directory.Snapshot, tenant, after string, limit int) (rosters [][]queues.Agent, _ string) {
 	lastTenant, lastAgent, _ := strings.Cut(after, "/")
 	for ref := range dir.Refs(directory.KindTenant, tenant, "") {
+		if limit == 0 || len(rosters) == queues.TenantsAtOnce {
+			break
+		}
 		if ref.Name < lastTenant || !dir.HasQueues(ref.Name) {
 			continue
 		}
-		centre := centreOf(s.Ledger, dir, ref.Name)
-		agents := slices.DeleteFunc(centre.Agents(), func(a queues.Agent) bool { return a.Tenant == lastTenant && a.Agent <= lastAgent })
-		agents = agents[:min(len(agents), in.Limit-len(page.Items))]
-		if err := centre.Describe(ctx, agents); err != nil {
-			return page, err
-		}
-		if page.Items = append(page.Items, agents...); len(agents) > 0 && (len(page.Items) == in.Limit || time.Since(began) > pageTime) {
-			page.Next = cursorAfter(ref.Name + "/" + agents[len(agents)-1].Agent)
-			break
+		agents := slices.DeleteFunc(centreOf(s.Ledger, dir, ref.Name).Agents(), func(a queues.Agent) bool { return a.Tenant == lastTenant && a.Agent <= lastAgent })
+		if agents = agents[:min(len(agents), limit)]; len(agents) > 0 {
+			rosters, limit, after = append(rosters, agents), limit-len(agents), ref.Name+"/"+agents[len(agents)-1].Agent
 		}
 	}
-	return page, nil
+	return rosters, after
+}
+
+func (s *queuesAPI) listAgents(ctx context.Context, in *queuesInput) (api.Page[queues.Agent], error) {
+	page := api.Page[queues.Agent]{Items: []queues.Agent{}}
+	dir, tenant, after, err := s.open(ctx, in)
+	for began := time.Now(); err == nil && len(page.Items) < in.Limit && (len(page.Items) == 0 || time.Since(began) < pageTime); {
+		var rosters [][]queues.Agent
+		if rosters, after = s.agentsAfter(dir, tenant, after, in.Limit-len(page.Items)); rosters == nil {
+			return page, nil
+		}
+		var some []queues.Agent
+		some, err = queues.Gather(ctx, rosters, func(ctx context.Context, agents []queues.Agent) ([]queues.Agent, error) {
+			return agents, centreOf(s.Ledger, dir, agents[0].Tenant).Describe(ctx, agents)
+		})
+		page.Items = append(page.Items, some...)
+	}
+	page.Next = cursorAfter(after)
+	return page, err
 }
 
 // agent describes one, after giving it a status unless that is empty.

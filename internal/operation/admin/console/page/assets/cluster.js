@@ -69,7 +69,7 @@ function showCluster(status, session) {
   const worstFirst = trunks.toSorted((a, b) => Number(b.state === "down") - Number(a.state === "down"));
   fillTable(find("#trunks"), ["Trunk", "State", "Carrier", "Pinned to", "Owner", "Epoch", "Problem"], worstFirst.map((trunk) => [
     element("strong", "", trunk.name), pill(trunk.state), element("span", "mono", trunk.host), element("span", "mono", trunk.address ?? ""),
-    trunk.owner ?? "", String(trunk.epoch), element("span", "bad", trunk.problem ?? ""),
+    trunk.owner ?? "", String(trunk.epoch), element("span", "bad reason", trunk.problem ?? ""),
   ]), majority ? "No trunk is provisioned." : notKnown);
 }
 
@@ -83,15 +83,14 @@ const share = (some, all) => (all ? `${some} of ${all}` : "none");
 function showSites({ sites = [], nodes }) {
   find("#with-sites").hidden = sites.length === 0;
   const members = nodes.filter((node) => node.member);
-  fillTable(find("#sites"), ["Site", "Servers serving", "Members voting", "Calls", "If it were lost now", "Why"], sites.map((site) => {
+  fillTable(find("#sites"), ["Site", "If it were lost now", "Servers serving", "Members voting", "Calls"], sites.map((site) => {
     const servers = nodes.filter((node) => node.server && node.site === site.name);
     return [
       element("strong", "", site.name),
+      site.expendable ? element("span", "pill good", "survived") : element("span", "reason", element("span", "pill bad", "not survived"), ` because ${site.problem}`),
       String(servers.filter((node) => node.state === "serving").length),
       share(members.filter((node) => node.site === site.name && node.self && !node.self.waiting).length, members.length),
       count(servers.reduce((n, node) => n + node.calls, 0)),
-      site.expendable ? element("span", "pill good", "survived") : element("span", "pill bad", "not survived"),
-      site.problem ?? "",
     ];
   }), "");
 }

@@ -12,6 +12,7 @@
 export const views = [
   { path: "cluster", title: "Cluster", role: "operator", module: import("./cluster.js") },
   { path: "calls", title: "Calls", module: import("./calls.js") },
+  { path: "wallboard", title: "Wallboard", module: import("./wallboard.js") },
   { path: "office", title: "Office", module: import("./manage/office.js") },
   { path: "setup", title: "Setup", role: "operator", module: import("./manage/setup.js") },
 ];

@@ -134,6 +134,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [admin-trust](admin-trust.md): How commands trust a cluster and find a working node.
 - [changing-the-secret](changing-the-secret.md): Changing the secret without dropping a call.
 - [what-counts-as-working](what-counts-as-working.md): What the web page may show as working.
+- [office-page](office-page.md): How the page's forms are made, and how two people's edits meet.
 - [lists-at-size](lists-at-size.md): Lists and exports with 600,000 phones.
 
 ## Speed and size

@@ -205,6 +205,25 @@ func TestDigitsAreRepeatedUntilTheyAreTakenAndATakeoverLeavesAGap(t *testing.T) 
 	}
 }
 
+func TestDigitsThatWaitedThroughAFreezeAreTakenWithoutAGap(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	x := s.server()
+	e := s.answered(x, func(spec *media.Spec) { spec.Keys.On = true })
+	e.press('1')
+	keys := e.taken(1)
+	x.frozen(func() {
+		e.press('2')
+		for range 5 {
+			e.speak()
+		}
+	})
+	e.press('3')
+	if keys += e.taken(2); keys != "123" {
+		t.Errorf("%q", keys)
+	}
+}
+
 // shelf is a store that takes no chunk before it is opened.
 type shelf struct {
 	media.Files

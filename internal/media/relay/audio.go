@@ -44,7 +44,18 @@ func (a *anchor) considers(from netip.AddrPort, w *worker) bool {
 	return a.latch.Considers(from) && (from == source || a.names(from) || !w.routes.own.has(from))
 }
 
-func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.RTP {
+// acceptStale takes an Arrival that only the cluster itself may hear.
+func (a *anchor) acceptStale(e *link.Entry, w *worker) {
+	if e.To != a.at || !a.considers(e.From, w) || a.lacksKeys() || a.orders.fax || a.kindOf(e.Data) != packet.IsRTP {
+		return
+	}
+	if p := a.admitRTP(e.From, e.Data, w); p != nil {
+		a.overhear(p, w.now)
+	}
+}
+
+// admitRTP returns a packet in the clear, or nil if it is not the end's.
+func (a *anchor) admitRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.RTP {
 	proven := false
 	if a.srtp != nil {
 		if p, proven = a.srtp.in.RTP(w.plain[:], p); p == nil {
@@ -62,6 +73,13 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 	}
 	if from != source || p.SSRC() != ssrc || settled != a.latch.Settled() || a.srtp != nil && a.srtp.in.Position() != a.learnt.Received {
 		a.learn(w.now)
+	}
+	return p
+}
+
+func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.RTP {
+	if p = a.admitRTP(from, p, w); p == nil {
+		return nil
 	}
 	if a.quality.Add(p, w.now, a.orders.clockRate); a.answering != nil {
 		a.overhear(p, w.now)

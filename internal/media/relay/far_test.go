@@ -106,7 +106,7 @@ func (f *farSites) talk(length time.Duration) {
 }
 
 func (f *farSites) enter(arrivals ...link.Entry) {
-	f.lane.receive = func(bool) ([]link.Entry, bool) { return arrivals, true }
+	f.lane.receive = func(*worker, bool) ([]link.Entry, bool) { return arrivals, true }
 	w := newWorker(f.entrance.Relay)
 	w.begin()
 	w.serve(&f.lane)

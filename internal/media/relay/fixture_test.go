@@ -20,6 +20,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/nettest"
 	"stayline/internal/base/panics"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
@@ -60,7 +61,7 @@ type server struct {
 }
 
 func newSite(t *testing.T) *site {
-	return &site{t: t, net: [2]byte{byte(100 + rand.IntN(150)), byte(rand.IntN(256))}, secret: keys.NewSecret(), view: &cluster.View{
+	return &site{t: t, net: [2]byte(nettest.Loopback24(t).Addr().AsSlice()[1:]), secret: keys.NewSecret(), view: &cluster.View{
 		Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{},
 	}}
 }

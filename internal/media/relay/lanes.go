@@ -12,8 +12,8 @@ import (
 // lane is a queue of packets, from ends or from other servers, with those of them that are parked.
 type lane struct {
 	fd int
-	// When it is late, receive leaves out all that it does not know to be fresh.
-	receive func(late bool) (entries []link.Entry, drained bool)
+	// When it is late, receive has the worker discard all that it does not know to be fresh.
+	receive func(w *worker, late bool) (entries []link.Entry, drained bool)
 
 	mu sync.Mutex // Held by the worker that serves it.
 	// drained is when the queue was last known to be empty. Nothing in it is older.
@@ -28,31 +28,36 @@ type lane struct {
 // arrivals presents what an engine receives as entries.
 func arrivals(from engine.Lane) *lane {
 	entries := make([]link.Entry, engine.BatchSize)
-	return &lane{fd: from.FD(), receive: func(late bool) ([]link.Entry, bool) {
+	return &lane{fd: from.FD(), receive: func(w *worker, late bool) ([]link.Entry, bool) {
 		packets, drained := from.Receive()
 		if len(packets) > 0 && packets[0].Arrived != 0 {
 			waits.Observe(time.Since(time.Unix(0, packets[0].Arrived)).Seconds())
 		}
-		if late {
-			count := len(packets)
-			packets = slices.DeleteFunc(packets, func(p engine.Packet) bool { return time.Since(time.Unix(0, p.Arrived)).Abs() > staleAfter })
-			stale.Add(float64(count - len(packets)))
+		count := 0
+		for _, p := range packets {
+			entries[count] = link.Entry{Kind: link.Arrival, To: p.Local, From: p.Remote, Data: p.Data}
+			if late && time.Since(time.Unix(0, p.Arrived)).Abs() > staleAfter {
+				w.discard(&entries[count])
+			} else {
+				count++
+			}
 		}
-		for i, p := range packets {
-			entries[i] = link.Entry{Kind: link.Arrival, To: p.Local, From: p.Remote, Data: p.Data}
-		}
-		return entries[:len(packets)], drained
+		return entries[:count], drained
 	}}
 }
 
 // bundles presents what the link receives.
 func bundles(from *link.Receiver) *lane {
-	return &lane{fd: from.FD(), receive: func(late bool) ([]link.Entry, bool) {
+	return &lane{fd: from.FD(), receive: func(w *worker, late bool) ([]link.Entry, bool) {
 		entries, drained := from.Receive()
 		if late {
-			count := len(entries) // A late probe still shows that the link works.
-			entries = slices.DeleteFunc(entries, func(e link.Entry) bool { return e.Kind.IsSound() })
-			stale.Add(float64(count - len(entries)))
+			entries = slices.DeleteFunc(entries, func(e link.Entry) bool {
+				if !e.Kind.IsSound() {
+					return false // A late probe still shows that the link works.
+				}
+				w.discard(&e)
+				return true
+			})
 		}
 		return entries, drained
 	}}

@@ -35,7 +35,7 @@ func TestOnlyALongOvertakenPacketIsDropped(t *testing.T) {
 func TestALaneWaitsForItsLastWorkerToSend(t *testing.T) {
 	r := newSite(t).server().Relay
 	served := 0
-	l := &lane{receive: func(bool) ([]link.Entry, bool) {
+	l := &lane{receive: func(*worker, bool) ([]link.Entry, bool) {
 		served++
 		return nil, true
 	}}

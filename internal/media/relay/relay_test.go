@@ -85,20 +85,26 @@ func TestFreezeFlushesNothing(t *testing.T) {
 	survivesFreeze(a, b, x)
 }
 
-// survivesFreeze stops a server's lanes while an end speaks.
+// frozen stops a server's lanes until what is sent meanwhile is stale.
+func (srv *server) frozen(meanwhile func()) {
+	for _, l := range srv.crew.lanes {
+		l.mu.Lock()
+	}
+	meanwhile()
+	time.Sleep(2 * staleAfter)
+	for _, l := range srv.crew.lanes {
+		l.mu.Unlock()
+	}
+}
+
 func survivesFreeze(a, b *end, x *server) {
 	a.t.Helper()
 	a.reaches(b)
-	for _, l := range x.crew.lanes {
-		l.mu.Lock()
-	}
-	for range 5 {
-		a.speak()
-	}
-	time.Sleep(2 * staleAfter)
-	for _, l := range x.crew.lanes {
-		l.mu.Unlock()
-	}
+	x.frozen(func() {
+		for range 5 {
+			a.speak()
+		}
+	})
 	b.hearsNothing()
 	a.reaches(b)
 }

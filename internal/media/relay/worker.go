@@ -128,11 +128,13 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 			w.relay.hunger.behind.Add(int64(asked - max(l.asked, l.drained)))
 		}
 		l.asked = asked
-		entries, drained := l.receive(asked-l.drained > staleAfter)
+		entries, drained := l.receive(w, asked-l.drained > staleAfter)
 		w.now, w.routes = w.relay.now(), w.relay.routes.Load()
 		w.retry(&l.lot)
 		if w.now-asked > staleAfter { // A freeze in between, after which not even parking is safe.
-			stale.Add(float64(len(entries)))
+			for i := range entries {
+				w.discard(&entries[i])
+			}
 			entries = nil
 		}
 		if len(entries) > 0 {
@@ -155,6 +157,28 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		}
 	}
 	return count, behind, len(l.lot.parked) > 0
+}
+
+// discard drops an entry that is too old to be relayed. Keys and a message lose nothing by coming late, so an anchor
+// that answers its end still takes them.
+func (w *worker) discard(e *link.Entry) {
+	stale.Inc()
+	if a := w.relay.anchorAt(e.To); a != nil && e.Kind == link.Arrival {
+		w.now = w.relay.now()
+		w.relay.contain(func() { w.visitLate(a, e) })
+	}
+}
+
+func (w *worker) visitLate(a *anchor, e *link.Entry) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.answering == nil || a.state == resting || !a.relays(w) {
+		return
+	}
+	news := a.news()
+	if a.acceptStale(e, w); a.news() != news {
+		w.relay.announce(a)
+	}
 }
 
 // heed takes an entry that is for the relay itself, and not for an end.

@@ -37,7 +37,7 @@ type operator struct {
 }
 
 func newOperator(t *testing.T) *operator {
-	return &operator{T: t, folder: t.TempDir(), env: append(os.Environ(), asProgram+"=1", "STAYLINE_ADMIN=", "STAYLINE_TOKEN=")}
+	return &operator{T: t, folder: nettest.MemoryDir(t), env: append(os.Environ(), asProgram+"=1", "STAYLINE_ADMIN=", "STAYLINE_TOKEN=")}
 }
 
 func (o *operator) command(line string) *exec.Cmd {

@@ -3,7 +3,6 @@ package carrier
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"strconv"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"stayline/internal/base/loop"
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/endpoint/link"
 	"stayline/internal/lab/endpoint/ua"
@@ -30,7 +30,7 @@ func (answerer) Prompted() bool { return false }
 // A call to the number N is answered by share N.
 func startShares(t *testing.T) []netip.AddrPort {
 	t.Helper()
-	ip := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), 77})
+	ip := nettest.Loopback24(t).Addr().Next()
 	at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(ip, port) }
 	hosts := []netip.AddrPort{at(5100), at(5101)}
 	for share := range 2 {

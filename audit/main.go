@@ -26,7 +26,7 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "audit", Short: "Check a cluster against its promises", SilenceUsage: true}
-	root.AddCommand(runCommand(), recordCommand(), checkCommand())
+	root.AddCommand(runCommand(), recordCommand(), checkCommand(), lineCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -54,13 +54,22 @@ func runCommand() *cobra.Command {
 	options, length := loadFlags(command)
 	dir := command.Flags().String("dir", "", "a new folder for the nodes' files and the history")
 	servers := command.Flags().Int("servers", 3, "how many nodes; three of them are members")
-	kinds := command.Flags().StringSlice("faults", rig.Faults(), "the faults to draw from")
+	kinds := command.Flags().StringSlice("faults", nil, "the faults to draw from (default: all)")
+	command.Flags().DurationVar(&options.RoundTrip, "sites", 0, "run two sites and a tie-breaker, with this round trip between them")
+	command.Flags().BoolVar(&options.Services, "services", false, "add menus, voicemail, parking, queues, recordings and rooms, and phones on WSS and IPv6")
+	command.MarkFlagsMutuallyExclusive("sites", "servers")
+	command.MarkFlagsMutuallyExclusive("sites", "fixed")
+	command.MarkFlagsMutuallyExclusive("services", "fixed")
 	command.Flags().Float64Var(&options.SurgeRate, "surge", 5000, "calls a second in a surge")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		possible := rig.Faults(options.RoundTrip > 0)
+		if len(*kinds) == 0 {
+			*kinds = possible
+		}
 		for _, kind := range *kinds {
-			if !slices.Contains(rig.Faults(), kind) {
-				return fmt.Errorf("no fault is called %q", kind)
+			if !slices.Contains(possible, kind) {
+				return fmt.Errorf("no fault of this cluster is called %q", kind)
 			}
 		}
 		if os.Getpid() != 1 {
@@ -155,6 +164,14 @@ func checkCommand() *cobra.Command {
 		Use: "check FILE...", Short: "Hold a history, and any files of faults, against the promises", Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error { return judge(paths...) },
 	}
+}
+
+// lineCommand is started by the rig.
+func lineCommand() *cobra.Command {
+	command := &cobra.Command{Use: "line", Hidden: true, Args: cobra.NoArgs}
+	devices, delay := command.Flags().Int("devices", 0, ""), command.Flags().Duration("delay", 0, "")
+	command.RunE = func(*cobra.Command, []string) error { return rig.Line(*devices, *delay) }
+	return command
 }
 
 func judge(paths ...string) error {

@@ -11,8 +11,8 @@ import (
 	"stayline/audit/message"
 )
 
-// Dial starts a call. The channel is closed once it is answered or has failed.
-func (a *Agent) Dial(call int, from, uri string) (*Leg, <-chan struct{}, error) {
+// Dial starts a call, in which the party hums the tone unless that is 0. The channel is closed once it is answered or has failed.
+func (a *Agent) Dial(call int, from, uri string, tone history.Tone) (*Leg, <-chan struct{}, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l, err := a.newLeg(call, rand.Text(), a.server)
@@ -20,6 +20,7 @@ func (a *Agent) Dial(call int, from, uri string) (*Leg, <-chan struct{}, error) 
 		return nil, nil, err
 	}
 	l.seen.Caller, l.local, l.remote, l.target = true, tagged(from, a.Domain), "<"+uri+">", uri
+	l.seen.Tone = tone
 	settled := make(chan struct{})
 	go func() {
 		defer close(settled)
@@ -89,7 +90,11 @@ func (l *Leg) Hold(holding bool) error {
 }
 
 // Move takes the party's audio to a new port, and with SRTP to a new key. It listens on both (RFC 3264 §8.3.1).
+// A browser only offers the same again.
 func (l *Leg) Move() error {
+	if l.agent.Browser {
+		return l.Hold(false)
+	}
 	old := l.sockets[len(l.sockets)-1]
 	defer retire(old)
 	return l.reinvite(l.openAudio)

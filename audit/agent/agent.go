@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,10 @@ type Config struct {
 	TwoFlows bool
 	TCP      bool
 	TLS      *tls.Config // over TCP, unless nil
+	// Browser makes it use WebSocket over TLS, and WebRTC for its audio.
+	Browser bool
+	// Keypad makes it offer RFC 4733, and listen for tones.
+	Keypad bool
 	// Halting makes it send the end of each write on a connection late.
 	Halting  bool
 	Suite    string // the SRTP suite that it prefers; "" for plain audio
@@ -91,7 +96,7 @@ func New(ctx context.Context, config Config) (*Agent, error) {
 }
 
 func listen(address netip.Addr) (*net.UDPConn, error) {
-	return net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	return net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
 }
 
 // Address is where the party listens.
@@ -108,6 +113,8 @@ func (a *Agent) advertised(conn *net.UDPConn) netip.AddrPort {
 
 func (a *Agent) transport() string {
 	switch {
+	case a.Browser:
+		return "WSS"
 	case a.TLS != nil:
 		return "TLS"
 	case a.TCP:
@@ -116,12 +123,14 @@ func (a *Agent) transport() string {
 	return "UDP"
 }
 
+func (a *Agent) encrypts() bool { return a.Suite != "" || a.Browser }
+
 func (a *Agent) contact() string {
 	outbound := ""
 	if a.TwoFlows {
 		outbound = ";ob"
 	}
-	return fmt.Sprintf("<sip:%s@%s;transport=%s%s>", a.User, a.advertised(a.conn), a.transport(), outbound)
+	return fmt.Sprintf("<sip:%s@%s;transport=%s%s>", a.User, a.advertised(a.conn), strings.Replace(a.transport(), "WSS", "ws", 1), outbound)
 }
 
 // introduce adds what the party says of itself to a request or a response.

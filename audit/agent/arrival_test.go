@@ -8,6 +8,8 @@ import (
 	"stayline/audit/history"
 )
 
+const mark = "audio"
+
 func TestAudioThatWaitsForItsReaderKeepsItsTimeOfArrival(t *testing.T) {
 	conn, err := listenForAudio(netip.MustParseAddr("127.0.0.1"))
 	if err != nil {

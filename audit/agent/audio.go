@@ -1,9 +1,6 @@
 package agent
 
 import (
-	"bytes"
-	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -13,15 +10,11 @@ import (
 	"github.com/pion/rtp"
 
 	"stayline/audit/history"
+	"stayline/audit/sound"
 )
 
-// A payload is 20 ms of PCMU that starts with a mark:
-//
-//	"MARK" | speaker (4 bytes) | packets sent before (4) | time of sending (8)
 const (
-	mark        = "MARK"
-	payloadSize = 160
-	frame       = 20 * time.Millisecond
+	frame = 20 * time.Millisecond
 	// runPause is the longest pause within one history.Audio.
 	runPause history.Time = 0.06
 )
@@ -32,6 +25,8 @@ func (l *Leg) openAudio() (err error) {
 		l.keys.offered, err = newKey(old.Tag, old.Suite)
 	} else if l.agent.Suite != "" {
 		l.keys.offered, err = newKey("1", l.agent.Suite)
+	} else if l.agent.Browser {
+		l.webRTC, err = newWebRTC()
 	}
 	if err != nil {
 		return err
@@ -58,7 +53,7 @@ func newStream() rtp.Packet {
 	return rtp.Packet{Header: rtp.Header{Version: 2, SSRC: rand.Uint32(), SequenceNumber: seq}}
 }
 
-// speak sends marked audio until the leg ends.
+// speak sends marked audio, or a tone or a key, until the leg ends.
 func (l *Leg) speak() {
 	var key *key
 	packet := newStream()
@@ -70,22 +65,30 @@ func (l *Leg) speak() {
 			return
 		case <-ticker.C:
 		}
-		packet.Timestamp += payloadSize
+		packet.Timestamp += sound.Frame
 		l.agent.mu.Lock()
 		conn, to, mute := l.sockets[l.speaking], l.anchors[len(l.anchors)-1], l.holding && l.ID%2 == 0
 		if key != l.keys.sending { // a new key starts a new stream, so its rollover counter is 0 by any reading
 			key, packet = l.keys.sending, newStream()
 		}
-		l.agent.mu.Unlock()
-		if mute || key == nil && l.agent.Suite != "" || !l.agent.isServer(to) {
-			continue
+		next, tone, pressed := packet, l.seen.Tone, l.pressed
+		if pressed != nil {
+			if next = pressed.next(packet); pressed.sent == pressPackets {
+				l.pressed = nil
+				close(pressed.done)
+			}
 		}
-		packet.Payload = make([]byte, payloadSize)
-		copy(packet.Payload, mark)
-		binary.BigEndian.PutUint32(packet.Payload[4:], uint32(l.ID))
-		binary.BigEndian.PutUint32(packet.Payload[8:], count)
-		binary.BigEndian.PutUint64(packet.Payload[12:], math.Float64bits(float64(history.Now())))
-		data, _ := packet.Marshal() // it has no extension that could be wrong
+		l.agent.mu.Unlock()
+		switch {
+		case mute || key == nil && l.agent.encrypts() || !l.agent.isServer(to):
+			continue
+		case pressed != nil:
+		case tone != 0:
+			next.Payload = sound.Hum(tone)
+		default:
+			next.Payload = sound.Mark{Speaker: l.ID, Count: count, Sent: history.Now()}.Payload()
+		}
+		data, _ := next.Marshal() // it has no extension that could be wrong
 		if key != nil {
 			data, _ = key.EncryptRTP(nil, data, nil) // nor can this fail for it
 		}
@@ -110,16 +113,20 @@ func (l *Leg) hear(conn *net.UDPConn) {
 		if err != nil {
 			return
 		}
+		if l.divert(arrived) {
+			continue
+		}
 		data, authentic, known := l.open(arrived, from)
 		var packet rtp.Packet
 		if !known || !l.agent.isServer(from) || packet.Unmarshal(data) != nil || packet.PayloadType != 0 {
 			continue
 		}
 		next := history.Audio{Span: history.Span{From: now, To: now}, Leg: l.ID, Source: from.String(), Port: port, SSRC: packet.SSRC, Seq: packet.SequenceNumber, Packets: 1, Forged: !authentic}
-		if p := packet.Payload; len(p) == payloadSize && string(p[:4]) == mark {
-			next.Speaker = history.LegID(binary.BigEndian.Uint32(p[4:]))
-			next.Count = binary.BigEndian.Uint32(p[8:])
-			next.Delay = now - history.Time(math.Float64frombits(binary.BigEndian.Uint64(p[12:])))
+		if mark, found := sound.ReadMark(packet.Payload); found {
+			next.Speaker, next.Count, next.Delay = mark.Speaker, mark.Count, now-mark.Sent
+		} else if l.agent.Keypad {
+			next.Tones = sound.Tones(packet.Payload)
+			l.tones.Or(uint64(next.Tones))
 		}
 		if continues(run, next) {
 			run.To, run.Packets, run.Delay = now, run.Packets+1, max(run.Delay, next.Delay)
@@ -132,20 +139,21 @@ func (l *Leg) hear(conn *net.UDPConn) {
 
 // open decrypts a packet if the leg has SRTP. Nothing is known of an encrypted one that comes before the description
 // of its anchor, since a new anchor brings a new key (RFC 4568 §7.1.4), nor of one under the key of an offer that was refused.
+// Nor is anything known of one that overtakes the end of a browser's handshake.
 func (l *Leg) open(packet []byte, from netip.AddrPort) (plain []byte, authentic, known bool) {
-	if l.agent.Suite == "" {
+	if !l.agent.encrypts() {
 		return packet, true, true
 	}
 	l.agent.mu.Lock()
 	defer l.agent.mu.Unlock()
 	plain, authentic = l.keys.open(packet)
-	if !authentic && l.keys.underRefused(packet, time.Now()) {
+	if !authentic && l.keys.underRefused(packet, time.Now()) || l.agent.Browser && l.seen.Keyed == 0 && !sound.InTheClear(packet) {
 		return packet, false, false
 	}
-	return plain, authentic, authentic || slices.Contains(l.anchors, from) || bytes.Contains(packet, []byte(mark))
+	return plain, authentic, authentic || slices.Contains(l.anchors, from) || sound.InTheClear(packet)
 }
 
 func continues(run, next history.Audio) bool {
-	return next.From-run.To < runPause && next.Speaker == run.Speaker && next.Source == run.Source && next.SSRC == run.SSRC && next.Forged == run.Forged &&
+	return next.From-run.To < runPause && next.Speaker == run.Speaker && next.Source == run.Source && next.SSRC == run.SSRC && next.Forged == run.Forged && next.Tones == run.Tones &&
 		next.Seq == run.Seq+uint16(run.Packets) && (next.Speaker == 0 || next.Count == run.Count+run.Packets)
 }

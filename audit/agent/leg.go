@@ -41,6 +41,9 @@ type Leg struct {
 	sdpVersion int
 	holding    bool
 	keys       keys
+	webRTC     *webRTC // of a browser
+	pressed    *press
+	tones      atomic.Uint64 // heard since Heard was last called
 
 	transferred chan int // the final status in a NOTIFY
 	ended       chan struct{}
@@ -54,7 +57,7 @@ func (a *Agent) newLeg(call int, callID string, peer netip.AddrPort) (*Leg, erro
 		ID: id, agent: a, peer: peer,
 		seen: history.Leg{
 			Span: history.Span{From: history.Now()}, ID: id, Call: call, Party: a.Name, Carrier: a.Carrier, CallID: callID,
-			Encrypted: a.Suite != "", Renewable: a.Replaces || a.CallsBack, TwoFlows: a.TwoFlows,
+			Encrypted: a.encrypts(), Browser: a.Browser, Renewable: a.Replaces || a.CallsBack, TwoFlows: a.TwoFlows,
 		},
 		dialog: dialog{callID: callID, invites: map[string]*message.Message{}}, anchors: make([]netip.AddrPort, 1), transferred: make(chan int, 1), ended: make(chan struct{}),
 	}
@@ -120,12 +123,20 @@ func (l *Leg) sdp() string {
 	if l.holding {
 		direction = "sendonly"
 	}
-	profile, crypto := "AVP", ""
-	if key := l.keys.offered; key != nil {
-		profile, crypto = "SAVP", key.String()+"\r\n"
+	profile, formats, attributes, family := "RTP/AVP", "0", "a=rtpmap:0 PCMU/8000\r\n", "IP4"
+	if l.agent.Keypad {
+		formats, attributes = fmt.Sprint("0 ", eventType), fmt.Sprintf("%sa=rtpmap:%d telephone-event/8000\r\n", attributes, eventType)
 	}
-	return fmt.Sprintf("v=0\r\no=- %d %d IN IP4 %s\r\ns=-\r\nc=IN IP4 %[3]s\r\nt=0 0\r\nm=audio %d RTP/%s 0\r\na=rtpmap:0 PCMU/8000\r\n%sa=%s\r\n",
-		l.ID, l.sdpVersion, address.Addr(), address.Port(), profile, crypto, direction)
+	if key := l.keys.offered; key != nil {
+		profile, attributes = "RTP/SAVP", attributes+key.String()+"\r\n"
+	} else if l.webRTC != nil {
+		profile, attributes = "UDP/TLS/RTP/SAVPF", attributes+l.webRTC.attributes()
+	}
+	if address.Addr().Is6() {
+		family = "IP6"
+	}
+	return fmt.Sprintf("v=0\r\no=- %d %d IN %s\r\ns=-\r\nc=IN %[3]s\r\nt=0 0\r\nm=audio %d %s %s\r\n%sa=%s\r\n",
+		l.ID, l.sdpVersion, family+" "+address.Addr().String(), address.Port(), profile, formats, attributes, direction)
 }
 
 // adopt takes the target, the anchor and the keys from an INVITE or its 200.
@@ -134,6 +145,9 @@ func (l *Leg) adopt(m *message.Message) {
 	if anchor := message.Audio(m.Body); anchor.IsValid() {
 		l.anchors = append(l.anchors, anchor)
 		l.keys.agree(m.Body, l.agent.Suite)
+		if l.webRTC != nil {
+			l.agreeWebRTC(m.Body)
+		}
 	}
 }
 

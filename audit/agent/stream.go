@@ -26,7 +26,7 @@ const (
 	pingEvery = 100 * time.Millisecond
 )
 
-// stream is one connection, by TCP or TLS.
+// stream is one connection, by TCP, TLS or WebSocket.
 type stream struct{ net.Conn }
 
 // stayConnected keeps a connection to the party's server. Like linphone, it connects again 0.1 s after a reset, and then registers.
@@ -58,7 +58,9 @@ func isNetworks(err error) bool {
 func (a *Agent) converse(server netip.AddrPort, seen *history.Connection) error {
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
-	if a.TLS != nil {
+	if a.Browser {
+		server = netip.AddrPortFrom(server.Addr(), wssPort)
+	} else if a.TLS != nil {
 		server = netip.AddrPortFrom(server.Addr(), tlsPort)
 	}
 	socket, err := a.connect(ctx, server)
@@ -78,6 +80,11 @@ func (a *Agent) converse(server netip.AddrPort, seen *history.Connection) error 
 			return err
 		}
 		conn, seen.Suite = secure, tls.CipherSuiteName(secure.ConnectionState().CipherSuite)
+	}
+	if a.Browser {
+		if conn, err = upgrade(conn, server); err != nil {
+			return err
+		}
 	}
 	seen.From = history.Now()
 	if a.stream.Swap(&stream{conn}) != nil && len(a.reconnected) == 0 {
@@ -99,7 +106,7 @@ func (a *Agent) converse(server netip.AddrPort, seen *history.Connection) error 
 func (a *Agent) connect(ctx context.Context, server netip.AddrPort) (net.Conn, error) {
 	for port := firstPort; ; port++ {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: a.Local.AsSlice(), Port: port}, Timeout: t2, KeepAlive: -1}
-		if conn, err := dialer.DialContext(ctx, "tcp4", server.String()); !errors.Is(err, syscall.EADDRINUSE) {
+		if conn, err := dialer.DialContext(ctx, "tcp", server.String()); !errors.Is(err, syscall.EADDRINUSE) {
 			return conn, err
 		}
 	}

@@ -22,10 +22,20 @@ const (
 
 // gaps returns the spans of a talk in which the listener did not hear the speaker.
 func (c *checker) gaps(talk history.Span, listener, speaker history.LegID) []history.Span {
-	var gaps []history.Span
-	since := talk.From
+	var heard []history.Span
 	for _, run := range c.heard[listener] {
-		if run.Speaker == speaker && run.Overlap(talk) >= 0 {
+		if run.Speaker == speaker {
+			heard = append(heard, run.Span)
+		}
+	}
+	return holes(talk, heard)
+}
+
+// holes returns what some runs, which are in order, leave of a talk.
+func holes(talk history.Span, runs []history.Span) (gaps []history.Span) {
+	since := talk.From
+	for _, run := range runs {
+		if run.Overlap(talk) >= 0 {
 			gaps = append(gaps, history.Span{From: since, To: max(since, run.From)})
 			since = max(since, run.To)
 		}

@@ -60,6 +60,7 @@ type checker struct {
 	callers  map[int]history.Leg    // by call
 	dialogOf map[string]history.Leg // by party and Call-ID, also of a dialog that replaced another
 	heard    map[history.LegID][]history.Audio
+	recorded map[int]record // by call
 	statuses []reply[status]
 	rebirths []rebirth
 	packets  []packet // those that could be read
@@ -68,7 +69,7 @@ type checker struct {
 // Check applies every rule.
 func Check(h *history.History) Report {
 	c := &checker{
-		History: h, legs: map[history.LegID]history.Leg{}, legsOf: map[int][]history.Leg{},
+		History: h, recorded: map[int]record{}, legs: map[history.LegID]history.Leg{}, legsOf: map[int][]history.Leg{},
 		callers: map[int]history.Leg{}, dialogOf: map[string]history.Leg{}, heard: map[history.LegID][]history.Audio{},
 	}
 	if h.Setup == nil || h.Finished == 0 {
@@ -92,6 +93,7 @@ func Check(h *history.History) Report {
 		c.readPackets, c.readRebirths, c.coverage, c.silence, c.streams, c.privacy, c.encryption, c.connections, c.senders, c.outcomes, c.endings, c.limits,
 		c.dialogs, c.strays, c.reinvites, c.trunk, c.registrations,
 		c.records, c.overload, c.troubles, c.lamps, c.owners, c.provisioning,
+		c.services, c.mixes, c.queue, c.queueBooks, c.messages, c.recordings,
 	} {
 		rule()
 	}

@@ -444,7 +444,9 @@ var breaches = map[string][]change{
 	"commands: a whole cluster answers":            {func(h *history.History) { h.Commands[finalCalls].Error = "no" }},
 }
 
-func TestEachBreachIsFound(t *testing.T) {
+func TestEachBreachIsFound(t *testing.T) { mustFind(t, breaches) }
+
+func mustFind(t *testing.T, breaches map[string][]change) {
 	for rule, changes := range breaches {
 		for i, change := range changes {
 			h := sample()
@@ -457,7 +459,7 @@ func TestEachBreachIsFound(t *testing.T) {
 }
 
 func TestWhatIsAllowedPasses(t *testing.T) {
-	for name, change := range map[string]change{
+	mustPass(t, map[string]change{
 		"the sample":                                   nothing,
 		"an answer just before an outage":              doubted(answeredBefore(10.2), 25000, 5500),
 		"reconnections":                                reconnect(15),
@@ -515,7 +517,11 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		},
 		"a retransmission":   func(h *history.History) { h.Packets = append(h.Packets, h.Packets[1]) },
 		"a trunk that moves": receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=0, <sip:u@b>;expires=60")),
-	} {
+	})
+}
+
+func mustPass(t *testing.T, allowed map[string]change) {
+	for name, change := range allowed {
 		h := sample()
 		change(h)
 		if report := Check(h); len(report.Findings) > 0 {

@@ -29,6 +29,7 @@ type record struct {
 	bill
 	Status int
 	Silent int `json:"silent_ms"`
+	Queues []stay
 	Legs   []struct {
 		CallID string `json:"sip_call_id"`
 		bill
@@ -90,6 +91,7 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 		return
 	}
 	r := records[0]
+	c.recorded[call.ID] = r
 	if r.Tenant != call.Tenant {
 		c.broken("isolation: a record names the call's tenant", caller.From, "%s is billed to %s", c.describe(caller.ID), r.Tenant)
 	}
@@ -97,8 +99,9 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 		c.broken("records: status and silence are the call's", caller.From, "%s got %d; record %s has %d, and %d of %d ms silent", c.describe(caller.ID), caller.Status, r.ID, r.Status, r.Silent, r.Billable)
 	}
 	switch {
-	case caller.Answered == 0 && caller.Status != 0 && r.Billable > 0:
+	case (call.PickUp || caller.Answered == 0 && caller.Status != 0) && r.Billable > 0:
 		c.broken("P6: a record has the call's length", caller.From, "%s got %d and is billed %d ms", c.describe(caller.ID), caller.Status, r.Billable)
+	case call.PickUp: // its leg is billed with the call that it took
 	case caller.Answered != 0 && call.Over == caller.Answered:
 		if history.Time(r.Billable)/1000 > billingError {
 			c.broken("P6: a record has the call's length", call.Over, "%s had lost its callee before the answer, and is billed %d ms", c.describe(caller.ID), r.Billable)
@@ -116,6 +119,9 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 		if r.Cause == "transferred" && caller.Ending == history.GotBye { // its BYE may overtake the transfer's NOTIFY
 			end.From = min(end.From, caller.To)
 			end.To = min(end.To, caller.To)
+			if referred := call.Talks[len(call.Talks)-1].To; c.troubled(history.Span{From: referred, To: end.From}) { // a fault may have held both back
+				end.From = min(end.From, referred)
+			}
 		}
 		if r.Answered == nil || !c.lasted(call, r.Billable, end) {
 			c.broken("P6: a record has the call's length", call.Over, "%s lasted %.3f s; record %s (%s) has %d ms",

@@ -16,7 +16,11 @@ func (c *checker) encryption() {
 			continue
 		}
 		keys := message.Cryptos(p.Body)
-		if media[1] != "RTP/SAVP" || len(keys) == 0 {
+		kept := media[1] == "RTP/SAVP" && len(keys) > 0
+		if leg.Browser {
+			kept = media[1] == "UDP/TLS/RTP/SAVPF" && len(message.SDPLine(p.Body, "a=fingerprint:")) > 0
+		}
+		if !kept {
 			c.broken("SRTP: it is never dropped", p.At, "%s got %s with %d keys", c.describe(leg.ID), media[1], len(keys))
 		}
 		for _, key := range keys {

@@ -45,17 +45,21 @@ type History struct {
 	Surges        []Span         `json:"surges,omitempty"` // one tenant asked for more calls than a server can set up
 	Attempts      []Attempt      `json:"attempts,omitempty"`
 	Lamps         []Lamp         `json:"lamps,omitempty"`
+	Sounds        []Sound        `json:"sounds,omitempty"`
 	Commands      []Command      `json:"commands,omitempty"`
 	Finished      Time           `json:"finished,omitempty"`
 }
 
 // Setup is what the checker must know about the cluster and its provisioning.
 type Setup struct {
-	Seed   uint64         `json:"seed"`
-	Fixed  bool           `json:"fixed"` // addresses do not move
-	Lease  Time           `json:"lease"`
-	Phones int            `json:"phones"`
-	Limits map[string]int `json:"limits"` // max_calls by tenant
+	Seed      uint64         `json:"seed"`
+	Fixed     bool           `json:"fixed"` // addresses do not move
+	Lease     Time           `json:"lease"`
+	Phones    int            `json:"phones"`
+	Limits    map[string]int `json:"limits"`               // max_calls by tenant
+	RoundTrip Time           `json:"round_trip,omitempty"` // between the sites, if there are any
+	Recorded  string         `json:"recorded,omitempty"`   // the tenant whose calls all are
+	Agents    []string       `json:"agents,omitempty"`     // the parties that are logged in to the queue
 }
 
 // Kinds of fault that have promises of their own. Any other kind is judged as a crash.
@@ -65,6 +69,7 @@ const (
 	Freeze   = "freeze"
 	Cut      = "cut"       // from the other nodes, but not from the phones
 	NoPhones = "no-phones" // cut off from the phones, but not from the other nodes
+	SiteCut  = "site-cut"  // two sites cannot reach each other, but both reach the tie-breaker
 )
 
 // Kinds of fault that leave the nodes running. The status must name them.
@@ -110,6 +115,7 @@ type Audio struct {
 	Packets uint32 `json:"packets"`
 	Delay   Time   `json:"delay"`            // the longest
 	Forged  bool   `json:"forged,omitempty"` // SRTP refused them
+	Tones   Tones  `json:"tones,omitempty"`
 }
 
 // Burst is a run of frames from one service address that all left one node, as seen on the wire.
@@ -160,6 +166,9 @@ type Leg struct {
 	Encrypted bool     `json:"encrypted,omitempty"`
 	Renewable bool     `json:"renewable,omitempty"` // the party takes a new dialog, by Replaces or by REFER
 	TwoFlows  bool     `json:"two_flows,omitempty"` // it is behind NAT, and reaches only the two servers that it registers with
+	Browser   bool     `json:"browser,omitempty"`
+	Keyed     Time     `json:"keyed,omitempty"` // when a browser's handshake was over
+	Tone      Tone     `json:"tone,omitempty"`  // what it hums in place of marks
 	Later     []Dialog `json:"later,omitempty"`
 }
 
@@ -193,6 +202,11 @@ type Call struct {
 	Over      Time        `json:"over,omitempty"`      // when the parties ended the answered call
 	Trouble   string      `json:"trouble,omitempty"`   // a hold or transfer that failed
 	Reinviter LegID       `json:"reinviter,omitempty"` // whose re-INVITE that was, if it was one
+	PickUp    bool        `json:"pick_up,omitempty"`   // it takes a parked call, of which its leg then is a part
+	Hearings  []Hearing   `json:"hearings,omitempty"`
+	Dictated  *Span       `json:"dictated,omitempty"` // a message
+	Paused    *Pause      `json:"paused,omitempty"`
+	Unmet     *Wish       `json:"unmet,omitempty"`
 }
 
 // Talk is a span in which two legs must hear each other.

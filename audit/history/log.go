@@ -83,6 +83,7 @@ func (h *History) read(path string) error {
 		h.Surges = append(h.Surges, line.Surges...)
 		h.Attempts = append(h.Attempts, line.Attempts...)
 		h.Lamps = append(h.Lamps, line.Lamps...)
+		h.Sounds = append(h.Sounds, line.Sounds...)
 		h.Commands = append(h.Commands, line.Commands...)
 	}
 	return nil

@@ -5,6 +5,7 @@ package message
 import (
 	"fmt"
 	"hash/crc32"
+	"net"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -134,7 +135,7 @@ func User(uri string) string {
 // Host returns the address in a URI, which is invalid for a name.
 func Host(uri string) netip.AddrPort {
 	host := before(strings.TrimPrefix(uri[strings.Index(uri, "@")+1:], "sip:"), ";")
-	if !strings.Contains(host, ":") {
+	if !strings.Contains(host, ":") || strings.HasSuffix(host, "]") {
 		host += ":5060"
 	}
 	address, _ := netip.ParseAddrPort(host)
@@ -149,11 +150,11 @@ func SDPLine(sdp, prefix string) []string {
 
 // Audio returns where an SDP wants its audio; the result is invalid if it does not say.
 func Audio(sdp string) netip.AddrPort {
-	host, port := SDPLine(sdp, "c=IN IP4"), SDPLine(sdp, "m=audio")
-	if len(host) == 0 || len(port) == 0 {
+	host, port := SDPLine(sdp, "c=IN"), SDPLine(sdp, "m=audio")
+	if len(host) < 2 || len(port) == 0 {
 		return netip.AddrPort{}
 	}
-	address, _ := netip.ParseAddrPort(host[0] + ":" + port[0])
+	address, _ := netip.ParseAddrPort(net.JoinHostPort(host[1], port[0]))
 	return address
 }
 

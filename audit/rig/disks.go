@@ -37,8 +37,8 @@ func (s *strike) keepDisk(n *node) error {
 
 // aimAt makes the victim a node that has the part: only members have logs.
 func (s *strike) aimAt(part string) {
-	if part != wholeDisk && slices.Index(s.nodes, s.victim) >= members {
-		s.victim = s.nodes[s.random.IntN(members)]
+	if part != wholeDisk && slices.Index(s.nodes, s.victim) >= s.members {
+		s.victim = s.nodes[s.random.IntN(s.members)]
 		s.fault.Nodes = []string{s.victim.name}
 	}
 }
@@ -61,8 +61,8 @@ func (s *strike) old(part string) error {
 
 // amnesia leaves the newest writes on one member only, and starts the other two first: one has missed them, and one has forgotten them, in one log or in both.
 func (s *strike) amnesia() error {
-	order := s.random.Perm(members)
-	behind, forgetful, keeper := s.nodes[order[0]], s.nodes[order[1]], s.nodes[order[2]]
+	order := s.random.Perm(s.members)
+	behind, forgetful := s.nodes[order[0]], s.nodes[order[1]]
 	forget, part := forgetful.erase, []string{wholeDisk, rootLog, ledgerLog}[s.random.IntN(3)]
 	s.fault.Detail = "empty " + part
 	if s.random.IntN(2) == 0 {
@@ -78,6 +78,6 @@ func (s *strike) amnesia() error {
 	return s.outage(s.nodes, func() error {
 		err := errors.Join(forget(part), behind.start(), forgetful.start())
 		s.wait(4*time.Second, 5*time.Second)
-		return errors.Join(err, keeper.start(), startAll(s.nodes[members:]))
+		return errors.Join(err, startAll(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == behind || n == forgetful })))
 	})
 }

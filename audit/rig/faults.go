@@ -25,12 +25,13 @@ const youngLease = 160 * time.Millisecond
 // strike is one fault in the making.
 type strike struct {
 	*Rig
-	ctx    context.Context
-	random *rand.Rand
-	lease  time.Duration
-	surge  func(context.Context, int)
-	victim *node
-	fault  history.Fault
+	ctx     context.Context
+	random  *rand.Rand
+	lease   time.Duration
+	surge   func(context.Context, int)
+	victim  *node
+	victims []*node // the victim alone, unless the fault strikes several alike
+	fault   history.Fault
 }
 
 // faults cause a fault and undo it.
@@ -50,8 +51,8 @@ var faults = map[string]func(*strike) error{
 	"short-cut":          func(s *strike) error { return s.cut(history.Cut, fromNodes, s.lease/2, 2*s.lease) },
 	"deaf":               func(s *strike) error { return s.cut(history.Cut, deafToNodes, 2*time.Second, 8*time.Second) },
 	"blip":               func(s *strike) error { return s.cut(history.Blip, fromAll, 2*time.Second, 2100*time.Millisecond) },
-	"no-phones":          func(s *strike) error { return s.cut(history.NoPhones, fromPhones, 6*time.Second, 8*time.Second) },
-	"drain":              (*strike).drain,
+	"no-phones":          (*strike).noPhones,
+	"drain":              func(s *strike) error { return s.drain(s.victim.name) },
 	"broken-drain":       (*strike).brokenDrain,
 	"cascade":            (*strike).cascade,
 	"no-majority":        func(s *strike) error { return s.noMajority(2*time.Second, 8*time.Second) },
@@ -70,8 +71,16 @@ var faults = map[string]func(*strike) error{
 	history.DeadWarden:   (*strike).killWarden,
 }
 
-// Faults are the names of all faults.
-func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
+// Faults are the names of all faults that a cluster with or without sites can have.
+func Faults(sites bool) []string { return slices.Sorted(maps.Keys(possible(sites))) }
+
+func possible(sites bool) map[string]func(*strike) error {
+	all := maps.Clone(faults)
+	if sites {
+		maps.Copy(all, siteFaults)
+	}
+	return all
+}
 
 // Plan says how to break a cluster.
 type Plan struct {
@@ -98,9 +107,10 @@ func (r *Rig) Break(ctx context.Context, plan Plan) error {
 		s.choose()
 		plan.Announce(time.Now().Add(warning))
 		agent.Sleep(ctx, warning)
-		s.fault = history.Fault{Span: history.Span{From: history.Now()}, Kind: deck[0], Nodes: []string{s.victim.name}}
+		s.fault = history.Fault{Span: history.Span{From: history.Now()}, Kind: deck[0]}
+		s.aim(s.victim)
 		slog.Info("fault", "kind", deck[0], "node", s.victim.name)
-		if err := faults[deck[0]](s); err != nil {
+		if err := possible(r.line != nil)[deck[0]](s); err != nil {
 			return fmt.Errorf("%s: %w", deck[0], err)
 		}
 		if s.fault.To == 0 {
@@ -115,6 +125,20 @@ func (r *Rig) Break(ctx context.Context, plan Plan) error {
 		}
 	}
 	return nil
+}
+
+// aim names the nodes that the fault strikes.
+func (s *strike) aim(victims ...*node) *strike {
+	s.victims, s.fault.Nodes = victims, names(victims)
+	return s
+}
+
+// each does something to every victim.
+func (s *strike) each(do func(*node) error) (err error) {
+	for _, n := range s.victims {
+		err = errors.Join(err, do(n))
+	}
+	return err
 }
 
 func (s *strike) log(fault history.Fault) {
@@ -133,21 +157,23 @@ func (s *strike) wait(least, most time.Duration) {
 	agent.Sleep(s.ctx, least+time.Duration(s.random.Int64N(int64(most-least))))
 }
 
-// choose picks the busiest server, the store's leader or any node.
+// choose picks the busiest server, the store's leader or any server.
 func (s *strike) choose() {
-	s.victim = s.nodes[s.random.IntN(len(s.nodes))]
+	servers := s.servers()
+	s.victim = servers[s.random.IntN(len(servers))]
 	rule, most := s.random.IntN(4), 0
 	for _, n := range s.status(s.ctx).Nodes {
-		if rule < 2 && n.Calls > most || rule == 2 && n.Leader {
-			s.victim, most = s.nodes[slices.IndexFunc(s.nodes, func(own *node) bool { return own.name == n.Name })], n.Calls
+		i := slices.Index(names(servers), n.Name)
+		if i >= 0 && (rule < 2 && n.Calls > most || rule == 2 && n.Leader) {
+			s.victim, most = servers[i], n.Calls
 		}
 	}
 }
 
 func (s *strike) powerOff() error {
-	err := s.victim.powerOff()
+	err := errors.Join(s.each((*node).unplug), s.each((*node).powerOff))
 	s.wait(time.Second, 7*time.Second)
-	return errors.Join(err, s.victim.boot(), s.victim.start())
+	return errors.Join(err, s.each((*node).boot), startAll(s.victims))
 }
 
 // duringSurge overloads one address for 6 s, and causes a fault halfway through.
@@ -167,14 +193,26 @@ func (s *strike) duringSurge(fault func() error) error {
 
 func (s *strike) freeze(least, most time.Duration, everything bool) error {
 	s.fault.Kind = history.Freeze
-	err := s.victim.signal(syscall.SIGSTOP, everything)
+	err := s.each(func(n *node) error { return n.signal(syscall.SIGSTOP, everything) })
 	s.wait(least, most)
-	return errors.Join(err, s.victim.signal(syscall.SIGCONT, everything))
+	return errors.Join(err, s.each(func(n *node) error { return n.signal(syscall.SIGCONT, everything) }))
 }
 
-// cut logs the span in which the rules certainly stood.
-func (s *strike) cut(kind string, rules []string, least, most time.Duration) error {
-	err := s.victim.cut(rules)
+func (s *strike) noPhones() error {
+	return s.cut(history.NoPhones, fromPhones, 6*time.Second, 8*time.Second)
+}
+
+func (s *strike) cut(kind string, hooks []string, least, most time.Duration) error {
+	var rules []string
+	for _, hook := range hooks {
+		rules = append(rules, hook+" "+ports(s.victims))
+	}
+	return s.dropFor(kind, rules, least, most)
+}
+
+// dropFor logs the span in which the rules certainly stood.
+func (s *strike) dropFor(kind string, rules []string, least, most time.Duration) error {
+	err := drop(rules)
 	s.fault.Kind, s.fault.From = kind, history.Now()
 	s.wait(least, most)
 	s.fault.To = history.Now()
@@ -182,11 +220,11 @@ func (s *strike) cut(kind string, rules []string, least, most time.Duration) err
 }
 
 // drain is an upgrade: drain, stop in good order, start.
-func (s *strike) drain() error {
-	command := s.client.Run(s.ctx, history.Command{Args: []string{"drain", s.victim.name}})
-	s.fault.To, s.fault.Error = command.To, command.Error
+func (s *strike) drain(what ...string) error {
+	command := s.client.Run(s.ctx, history.Command{Args: append([]string{"drain"}, what...)})
+	s.fault.Kind, s.fault.To, s.fault.Error = history.Drain, command.To, command.Error
 	s.wait(0, 2*time.Second)
-	return errors.Join(s.victim.stop(), s.victim.start())
+	return errors.Join(s.each((*node).stop), startAll(s.victims))
 }
 
 // brokenDrain kills a node in the middle of handing over.
@@ -200,7 +238,7 @@ func (s *strike) brokenDrain() error {
 
 // cascade loses one member and every server that is none, each while the others may still be taking over from the last.
 func (s *strike) cascade() error {
-	victims := append(slices.Clone(s.nodes[members:]), s.nodes[s.random.IntN(members)])
+	victims := append(slices.Clone(s.nodes[s.members:]), s.nodes[s.random.IntN(s.members)])
 	s.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	s.fault.Nodes = nil
 	for _, n := range victims {
@@ -215,7 +253,7 @@ func (s *strike) cascade() error {
 // newMember gives a member's seat to a server that has none, or with only three servers back to the same one.
 // The member that leaves loses its disk, so its records must be on the others by then.
 func (s *strike) newMember() error {
-	seat, place := s.random.IntN(members), members+s.random.IntN(max(1, len(s.nodes)-members))
+	seat, place := s.random.IntN(s.members), s.members+s.random.IntN(max(1, len(s.nodes)-s.members))
 	if place == len(s.nodes) {
 		place = seat
 	}
@@ -246,8 +284,8 @@ func (s *strike) newMember() error {
 
 // noMajority leaves one member running, and the servers that are none.
 func (s *strike) noMajority(least, most time.Duration) error {
-	spared := s.random.IntN(members)
-	victims := slices.Delete(slices.Clone(s.nodes[:members]), spared, spared+1)
+	spared := s.random.IntN(s.members)
+	victims := slices.Delete(slices.Clone(s.nodes[:s.members]), spared, spared+1)
 	return s.outage(victims, func() error {
 		s.wait(least, most)
 		return startAll(victims)

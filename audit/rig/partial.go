@@ -27,7 +27,7 @@ func (s *strike) impair(kind string, matches ...string) error {
 	s.fault.To = history.Now()
 	err = errors.Join(err, heal())
 	s.check(s.await(s.ctx, "back at work", asidePatience, func(now status) bool {
-		return serving(now) == len(s.nodes) && !slices.ContainsFunc(now.Nodes, func(n nodeStatus) bool { return len(n.Addresses) == 0 })
+		return serving(now) == len(s.servers()) && !slices.ContainsFunc(now.Nodes, func(n nodeStatus) bool { return n.Server && len(n.Addresses) == 0 })
 	}))
 	s.fault.Back = history.Now()
 	return err
@@ -35,12 +35,13 @@ func (s *strike) impair(kind string, matches ...string) error {
 
 // link names the victim and one other node in the fault, and returns a match for each direction between them.
 func (s *strike) link() (there, back string) {
-	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == s.victim })
+	others := slices.DeleteFunc(s.servers(), func(n *node) bool { return n == s.victim })
 	other := others[s.random.IntN(len(others))]
 	s.fault.Nodes = append(s.fault.Nodes, other.name)
-	const match = "iifname %s oifname %s"
-	return fmt.Sprintf(match, s.victim.name, other.name), fmt.Sprintf(match, other.name, s.victim.name)
+	return between(s.victim.name, other.name), between(other.name, s.victim.name)
 }
+
+func between(from, to string) string { return "iifname " + from + " oifname " + to }
 
 func (s *strike) pairCut() error {
 	there, back := s.link()
@@ -57,7 +58,7 @@ func (s *strike) lossyLink() error {
 // blockedPort closes one of the ports that docs/deployment.md wants open between nodes.
 func (s *strike) blockedPort() error {
 	ports := []string{"tcp dport 7404", "udp dport 7405", "tcp dport 7405"}
-	if slices.Index(s.nodes, s.victim) < members {
+	if slices.Index(s.nodes, s.victim) < s.members {
 		ports = append(ports, "tcp dport 7400", "tcp dport 7401", "tcp dport 7402", "udp dport 7403")
 	}
 	return s.impair(history.BlockedPort, "oifname "+s.victim.name+" "+ports[s.random.IntN(len(ports))])
@@ -95,7 +96,7 @@ func (s *strike) flushRules() error {
 // killWarden kills the warden, or on a member as often the grantor.
 func (s *strike) killWarden() error {
 	s.fault.Detail = "stayline-warden"
-	if slices.Index(s.nodes, s.victim) < members && s.random.IntN(2) == 0 {
+	if slices.Index(s.nodes, s.victim) < s.members && s.random.IntN(2) == 0 {
 		s.fault.Detail = "stayline-grant"
 	}
 	for _, pid := range s.victim.children() {

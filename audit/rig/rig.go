@@ -25,7 +25,6 @@ import (
 )
 
 const (
-	members = 3
 	// patience is how long the cluster may take to recover. A server that is set aside for the fourth time waits 160 s.
 	patience      = 90 * time.Second
 	asidePatience = 200 * time.Second
@@ -34,42 +33,63 @@ const (
 // Rig is a running cluster.
 type Rig struct {
 	nodes    []*node // the members first
+	members  int
 	client   traffic.Client
-	tap      *os.File
+	taps     []*os.File
+	line     *exec.Cmd // between the sites, or nil without any
 	watching sync.WaitGroup
 }
 
 type node struct {
 	name, dir, binary string
 	mac               net.HardwareAddr
-	endpoint          netip.Addr
-	settings          string // all of its configuration but what concerns the members
+	endpoint, own6    netip.Addr
+	site              string
+	far               []string // the MAC addresses of other sites' nodes
+	settings          string   // all of its configuration but what concerns the members
 	machine, process  *exec.Cmd
 }
 
 // Start runs that many servers, the first three of them members, with their files in dir. It completes the options with their addresses.
+// With a round trip in the options, it runs two sites and a tie-breaker instead.
 func Start(ctx context.Context, dir string, servers int, options *traffic.Options) (*Rig, error) {
 	for host := range 7 {
 		options.Locals = append(options.Locals, address(200+host))
+		if options.Services {
+			options.Locals6 = append(options.Locals6, address6(200+host))
+		}
 	}
 	for host := range 8 {
 		options.SurgeFrom = append(options.SurgeFrom, address(220+host))
 	}
 	secret := make([]byte, 32)
 	rand.Read(secret)
-	if err := makeSwitch(slices.Concat(options.Locals, options.SurgeFrom)); err != nil {
+	if err := makeSwitch(slices.Concat(options.Locals, options.Locals6, options.SurgeFrom)); err != nil {
 		return nil, err
 	}
-	r := &Rig{}
+	r, sites := &Rig{members: 3}, make([]string, servers)
+	if options.RoundTrip > 0 {
+		r.members, sites = len(twoSites), twoSites
+	}
 	var err error
 	if options.TLS, err = certify(dir); err != nil {
 		return nil, err
 	}
-	for i := 1; i <= servers; i++ {
+	for i := 1; i <= len(sites); i++ {
 		name := fmt.Sprint("s", i)
-		n := &node{name: name, dir: filepath.Join(dir, name), binary: options.Client.Binary, mac: net.HardwareAddr{2, 0, 0, 0, 0, byte(i)}, endpoint: address(i)}
+		n := &node{name: name, dir: filepath.Join(dir, name), binary: options.Client.Binary, mac: net.HardwareAddr{2, 0, 0, 0, 0, byte(i)}, endpoint: address(i), site: sites[i-1]}
 		r.nodes = append(r.nodes, n)
-		if err := errors.Join(n.configure(i, options), os.WriteFile(filepath.Join(n.dir, "secret"), []byte(hex.EncodeToString(secret)+"\n"), 0o600), n.boot()); err != nil {
+		if err := errors.Join(n.configure(i, options), os.WriteFile(filepath.Join(n.dir, "secret"), []byte(hex.EncodeToString(secret)+"\n"), 0o600)); err != nil {
+			return nil, err
+		}
+	}
+	if options.RoundTrip > 0 {
+		if err := r.startLine(options.RoundTrip); err != nil {
+			return nil, err
+		}
+	}
+	for _, n := range r.nodes {
+		if err := n.boot(); err != nil {
 			return nil, err
 		}
 	}
@@ -77,20 +97,30 @@ func Start(ctx context.Context, dir string, servers int, options *traffic.Option
 		return nil, err
 	}
 	r.client = options.Client
-	if r.tap, err = openTap(); err != nil {
-		return nil, err
-	}
 	senders := slices.Clone(r.nodes)
-	r.watching.Go(func() { r.watchWire(senders) })
+	for _, family := range families {
+		tap, err := openTap(family)
+		if err != nil {
+			return nil, err
+		}
+		r.taps = append(r.taps, tap)
+		r.watching.Go(func() { r.watchWire(tap, family, senders) })
+	}
 	return r, r.awaitWhole(ctx)
 }
 
 // Stop ends the nodes and the capture.
 func (r *Rig) Stop() {
-	r.tap.Close()
+	for _, tap := range r.taps {
+		tap.Close()
+	}
 	r.watching.Wait()
 	for _, n := range r.nodes {
 		n.kill()
+	}
+	if r.line != nil {
+		_ = r.line.Process.Kill() // it is our child, and only we end it
+		_ = r.line.Wait()
 	}
 }
 
@@ -108,6 +138,19 @@ func (r *Rig) Panics() (err error) {
 func (n *node) config() string { return filepath.Join(n.dir, "node.yaml") }
 
 func (n *node) configure(i int, options *traffic.Options) error {
+	options.Client.Configs = append(options.Client.Configs, n.config())
+	options.Client.Nodes = append(options.Client.Nodes, n.endpoint)
+	n.settings = fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: secret\nendpoint: %s:7400\n", n.name, n.endpoint)
+	if n.site != "" {
+		n.settings += fmt.Sprintf("site: %s\nrack: r%d\n", n.site, i)
+	}
+	if n.site != tieBreaker {
+		n.configureServer(i, options)
+	}
+	return os.Mkdir(n.dir, 0o700)
+}
+
+func (n *node) configureServer(i int, options *traffic.Options) {
 	own, mode := []netip.Addr{address(100 + 2*i), address(101 + 2*i)}, "arp, interface: eth0"
 	if options.Fixed {
 		own, mode = []netip.Addr{n.endpoint}, "fixed"
@@ -117,26 +160,28 @@ func (n *node) configure(i int, options *traffic.Options) error {
 		list = append(list, a.String())
 		options.Servers = append(options.Servers, netip.AddrPortFrom(a, traffic.SIPPort))
 	}
-	n.settings = fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: secret\nendpoint: %s:7400\nserver: true\naddresses: {mode: %s, own: [%s]}\nsip: {tls_cert: ../cert.pem, tls_key: ../key.pem}\n",
-		n.name, n.endpoint, mode, strings.Join(list, ", "))
+	if options.Services {
+		n.own6, list = address6(i), append(list, strconv.Quote(address6(100+i).String()))
+		options.Servers6 = append(options.Servers6, netip.AddrPortFrom(address6(100+i), traffic.SIPPort))
+	}
+	n.settings += fmt.Sprintf("server: true\naddresses: {mode: %s, own: [%s]}\nsip: {tls_cert: ../cert.pem, tls_key: ../key.pem}\n",
+		mode, strings.Join(list, ", "))
 	if options.Lease != 0 {
 		n.settings += fmt.Sprintf("lease: %v\n", options.Lease)
 	}
-	options.Client.Configs = append(options.Client.Configs, n.config())
-	return os.Mkdir(n.dir, 0o700)
 }
 
 // writeConfigs names the present members in every node's file.
 func (r *Rig) writeConfigs() (err error) {
 	for i, n := range r.nodes {
-		err = errors.Join(err, r.writeConfig(n, i < members))
+		err = errors.Join(err, r.writeConfig(n, i < r.members))
 	}
 	return err
 }
 
 func (r *Rig) writeConfig(n *node, member bool) error {
 	text := fmt.Sprintf("%smember: %t\nmembers:\n", n.settings, member)
-	for _, m := range r.nodes[:members] {
+	for _, m := range r.nodes[:r.members] {
 		text += fmt.Sprintf("  - {name: %s, endpoint: \"%s:7400\"}\n", m.name, m.endpoint)
 	}
 	// A command may be reading the file.
@@ -198,11 +243,11 @@ type status struct {
 }
 
 type nodeStatus struct {
-	Name, State string
-	Alive       bool
-	Calls       int
-	Addresses   []string
-	Leader      bool `json:"store_leader"`
+	Name, State   string
+	Alive, Server bool
+	Calls         int
+	Addresses     []string
+	Leader        bool `json:"store_leader"`
 }
 
 func (r *Rig) status(ctx context.Context) (s status) {
@@ -242,6 +287,6 @@ func (r *Rig) awaitWhole(ctx context.Context) error {
 				voters++
 			}
 		}
-		return serving(s) == len(r.nodes) && voters == members
+		return serving(s) == len(r.servers()) && voters == r.members
 	})
 }

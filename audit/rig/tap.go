@@ -16,8 +16,16 @@ import (
 // burstPause is the longest pause within one history.Burst.
 const burstPause history.Time = 0.05
 
-// openTap captures the IPv4 frames that reach the phones, with the kernel's time stamps.
-func openTap() (*os.File, error) {
+// family says where a frame of IPv4 or IPv6 has its fields.
+type family struct {
+	etherType                            []byte
+	protocol, source, sourceEnd, payload int
+}
+
+var families = []family{{[]byte{8, 0}, 23, 26, 30, 34}, {[]byte{0x86, 0xdd}, 20, 22, 38, 54}}
+
+// openTap captures the frames of a family that reach the phones, with the kernel's time stamps.
+func openTap(f family) (*os.File, error) {
 	link, err := net.InterfaceByName(bridge)
 	if err != nil {
 		return nil, err
@@ -31,8 +39,7 @@ func openTap() (*os.File, error) {
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 16<<20) // all that a user may have
 	}
 	if err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1); err == nil {
-		ipv4 := binary.NativeEndian.Uint16([]byte{8, 0})
-		err = unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: ipv4, Ifindex: link.Index})
+		err = unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: binary.NativeEndian.Uint16(f.etherType), Ifindex: link.Index})
 	}
 	if err != nil {
 		tap.Close()
@@ -42,23 +49,23 @@ func openTap() (*os.File, error) {
 }
 
 // watchWire logs which node sends UDP from which service address, until the tap is closed. A phone cannot tell; the sender's MAC address does.
-func (r *Rig) watchWire(nodes []*node) {
+func (r *Rig) watchWire(tap *os.File, f family, nodes []*node) {
 	bursts := map[netip.Addr]history.Burst{}
 	defer func() {
 		for _, burst := range bursts {
 			r.client.Log.Add(history.History{Bursts: []history.Burst{burst}})
 		}
 	}()
-	raw, _ := r.tap.SyscallConn() // it fails only for a nil file
-	frame, control := make([]byte, 38), make([]byte, unix.CmsgSpace(16))
+	raw, _ := tap.SyscallConn() // it fails only for a nil file
+	frame, control := make([]byte, f.payload+2), make([]byte, unix.CmsgSpace(16))
 	read := func(fd uintptr) bool {
 		_, _, _, _, err := unix.Recvmsg(int(fd), frame, control, 0)
 		return err == nil
 	}
 	for raw.Read(read) == nil {
 		sender := slices.IndexFunc(nodes, func(n *node) bool { return slices.Equal(n.mac, frame[6:12]) })
-		source := netip.AddrFrom4([4]byte(frame[26:30]))
-		if sender < 0 || frame[23] != unix.IPPROTO_UDP {
+		source, _ := netip.AddrFromSlice(frame[f.source:f.sourceEnd])
+		if sender < 0 || frame[f.protocol] != unix.IPPROTO_UDP {
 			continue
 		}
 		stamp := control[unix.CmsgLen(0):]
@@ -70,7 +77,7 @@ func (r *Rig) watchWire(nodes []*node) {
 			}
 			burst = history.Burst{Span: history.Span{From: at}, Address: source.String(), Node: name}
 		}
-		burst.To, burst.SIP = at, burst.SIP || binary.BigEndian.Uint16(frame[34:]) == traffic.SIPPort
+		burst.To, burst.SIP = at, burst.SIP || binary.BigEndian.Uint16(frame[f.payload:]) == traffic.SIPPort
 		bursts[source] = burst
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -20,7 +21,10 @@ type Client struct {
 	Binary string
 	// Configs are nodes' configuration files. With none, STAYLINE_ADMIN and STAYLINE_TOKEN name the cluster.
 	Configs []string
-	Log     *history.Log
+	// Nodes serve the API, to the holder of Token.
+	Nodes []netip.Addr
+	Token string
+	Log   *history.Log
 }
 
 // Run fills in the outcome of a command. Its Input becomes a file, which is the last argument; without Via it asks any node.

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"crypto/tls"
+	"net/netip"
 
 	"stayline/audit/agent"
 )
@@ -16,6 +17,15 @@ var tls12 = []uint16{
 // The moduli have no common factor with each other, so every mixture comes up.
 func (r *Recorder) equip(config *agent.Config, n int) {
 	config.Replaces, config.CallsBack = n%7 < 4, n%7 > 2 && n%7 < 6
+	if r.Services && n%11%4 == 3 {
+		config.Local = netip.IPv6Unspecified()
+		config.Name += "/ipv6"
+	}
+	if r.Services && n%5 == 1 {
+		config.TCP, config.TLS, config.Browser, config.Halting = true, r.TLS, true, n%4 == 0
+		config.Name += "/wss"
+		return
+	}
 	if suites := agent.Suites(); n%3 == 1 {
 		config.Suite = suites[n/3%len(suites)]
 		config.Name += "/srtp"

@@ -50,6 +50,7 @@ type call struct {
 	from, uri      string
 	caller, callee *agent.Agent
 	rings          <-chan *agent.Leg
+	tone           history.Tone // what the caller hums, unless 0
 	// a is the caller's leg, and b its present peer.
 	a, b    *agent.Leg
 	settled <-chan struct{}
@@ -108,10 +109,15 @@ func (p *play) anyCall() *call {
 	return p.toPhone(t, p.anyPhone(t))
 }
 
+func (p *play) dial(c *call) bool {
+	var err error
+	c.a, c.settled, err = c.caller.Dial(c.ID, c.from, c.uri, c.tone)
+	return !p.failed(err)
+}
+
 // ring dials, and reports whether the callee rings.
 func (p *play) ring(c *call) bool {
-	var err error
-	if c.a, c.settled, err = c.caller.Dial(c.ID, c.from, c.uri); p.failed(err) {
+	if !p.dial(c) {
 		return false
 	}
 	select {
@@ -122,12 +128,11 @@ func (p *play) ring(c *call) bool {
 	}
 }
 
-// connect dials and answers, and reports whether the two can talk: the caller got its 200, which makes the call a saved one,
+func (p *play) connect(c *call, ringing time.Duration) bool { return p.ring(c) && p.accept(c, ringing) }
+
+// accept answers a call that rings, and reports whether the two can talk: the caller got its 200, which makes the call a saved one,
 // and the callee has not given up waiting for its ACK meanwhile.
-func (p *play) connect(c *call, ringing time.Duration) bool {
-	if !p.ring(c) {
-		return false
-	}
+func (p *play) accept(c *call, ringing time.Duration) bool {
 	p.pause(ringing)
 	answer(c, c.rings, c.settled)
 	answered := c.a.Seen().Answered

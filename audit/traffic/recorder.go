@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,11 @@ const DefaultLease = 30 * time.Millisecond
 type Options struct {
 	Client    Client
 	Servers   []netip.AddrPort
-	Locals    []netip.Addr // this machine's addresses, dealt out to the parties
+	Locals    []netip.Addr     // this machine's addresses, dealt out to the parties
+	Servers6  []netip.AddrPort // the same two for IPv6
+	Locals6   []netip.Addr
+	RoundTrip time.Duration // between the sites; 0 without any
+	Services  bool          // the cluster answers and records calls too, and some phones use WSS or IPv6
 	Fixed     bool
 	NAT       bool          // most phones are behind NAT; if Fixed, a fifth are, and have two flows
 	TCP       bool          // a fifth of the phones use TCP
@@ -47,6 +52,7 @@ type Recorder struct {
 	tenants  []*tenant
 	carriers []*agent.Agent
 	surger   surger
+	office   office
 	lastCall atomic.Int64
 
 	background sync.WaitGroup // ends with life
@@ -114,7 +120,11 @@ func (r *Recorder) untilFault() time.Duration {
 func (r *Recorder) Run(load context.Context) error {
 	var watchers sync.WaitGroup
 	watching, stopWatching := context.WithCancel(r.life)
-	for command, every := range map[string]time.Duration{"status": time.Second, "calls": 2 * time.Second, "records": 20 * time.Second} {
+	listings := map[string]time.Duration{"status": time.Second, "calls": 2 * time.Second, "records": 20 * time.Second}
+	if r.Services {
+		listings["queues"], listings[history.Messages], listings[history.Recordings] = 3*time.Second, 20*time.Second, 20*time.Second
+	}
+	for command, every := range listings {
 		watchers.Go(func() {
 			for agent.Sleep(watching, every) {
 				r.Client.Run(r.life, history.Command{Args: []string{command, "--json"}})
@@ -173,9 +183,14 @@ func (r *Recorder) readBack() {
 	if len(vias) == 0 {
 		vias = []string{""}
 	}
+	listings := []string{"records", "calls", "list phones"}
+	if r.Services {
+		listings = append(listings, "queues", history.Messages, history.Recordings)
+		defer r.readSounds()
+	}
 	for _, via := range vias {
-		for _, args := range [][]string{{"records", "--json"}, {"calls", "--json"}, {"list", "phones", "--json"}} {
-			r.Client.Run(r.life, history.Command{Args: args, Via: via, Final: true})
+		for _, listing := range listings {
+			r.Client.Run(r.life, history.Command{Args: strings.Fields(listing + " --json"), Via: via, Final: true})
 		}
 	}
 }

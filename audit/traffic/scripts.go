@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"stayline/audit/agent"
@@ -13,12 +14,13 @@ const (
 	moment  = 3 * time.Second // a short step in a call
 )
 
-// scripts have weights that add up to 100.
-var scripts = []struct {
+type script struct {
 	name   string
 	weight int
 	run    func(*play)
-}{
+}
+
+var plainScripts = []script{
 	{"plain", 26, (*play).plain},
 	{"hold", 12, (*play).hold},
 	{"move", 6, (*play).move},
@@ -33,7 +35,14 @@ var scripts = []struct {
 
 func (p *play) anyScript() {
 	p.pause(moment)
-	draw := p.random.IntN(100)
+	scripts, total := plainScripts, 0
+	if p.Services {
+		scripts = slices.Concat(scripts, serviceScripts)
+	}
+	for _, script := range scripts {
+		total += script.weight
+	}
+	draw := p.random.IntN(total)
 	for _, script := range scripts {
 		if draw -= script.weight; draw < 0 {
 			p.script = script.name

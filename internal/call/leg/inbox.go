@@ -73,6 +73,7 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 	}
 	method := res.CSeq().MethodName
 	s.Life.Replied(res.CSeq().SeqNo, dialogFailed(res.StatusCode))
+	s.Life.ReplyCame(res.CSeq().SeqNo, s.arrival(e))
 	if res.StatusCode == sipgo.StatusTrying {
 		s.Life.Trying()
 	} else if !dialogFailed(res.StatusCode) {

@@ -70,7 +70,7 @@ type bye struct {
 	takenAt time.Time
 	// disownedAt is when the end was found to know no dialog.
 	disownedAt time.Time
-	// stalledAt is when a probe was made that had had no response as the end left. Its connection may have stalled.
+	// stalledAt is when a probe was made that had no response until the end left. Its connection may have stalled.
 	stalledAt time.Time
 	// prompt says that an earlier owner found that no fault had delayed the first copy.
 	prompt bool

@@ -104,6 +104,9 @@ func (w *Watch) HoldsBye() bool { return w.inquiry != nil && w.inquiry.stage == 
 // HungUp takes the end's BYE, after Leave.
 func (w *Watch) HungUp(a Arrival, now time.Time) {
 	if q := w.inquiry; q != nil {
+		if held := w.probes.heldBack; a.At.Sub(held.To).Abs() < tryingTime {
+			lower(&w.bye.stalledAt, held.From)
+		}
 		w.addBye(a, now)
 		w.findings |= saidBye
 		q.part(unsaid, gone)

@@ -43,6 +43,7 @@ type probes struct {
 	spared             bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
 	openAt             time.Time     // When the last OPTIONS was made that showed the way to be open, and not that the end was there.
 	againAt            time.Time     // When to ask again, after such a 200 that came too soon.
+	heldBack           Outage        // From the last request whose response a connection held back, until that came.
 	waited             time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
 
@@ -50,6 +51,7 @@ type question struct {
 	seq      uint32
 	at       time.Time
 	answered bool
+	replied  bool // It has had a response of any kind.
 }
 
 // Request is the last that the end was sent. Its answer may reach the next owner.
@@ -192,6 +194,19 @@ func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
 func (w *Watch) Replied(seq uint32, gone bool) {
 	if w.probes.last.seq == seq && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
 		raise(&w.tried, w.probes.last.at)
+	}
+}
+
+// ReplyCame takes the arrival of any response. A late one on a connection was held back, and so was what comes just behind it.
+func (w *Watch) ReplyCame(seq uint32, a Arrival) {
+	for _, q := range []*question{&w.probes.last, &w.probes.previous} {
+		if q.seq != seq || q.replied || q.at.IsZero() {
+			continue
+		}
+		sent := txn.Latest(q.at, w.Back(), w.probes.postponedAt)
+		if q.replied = true; a.Stream && a.At.Sub(sent) > Precision {
+			w.probes.heldBack = Outage{sent, a.At}
+		}
 	}
 }
 

@@ -75,6 +75,13 @@ func (l *Leg) Seen() history.Leg {
 	return l.seen
 }
 
+// Acknowledged reports whether each 200 of the leg's has had its ACK.
+func (l *Leg) Acknowledged() bool {
+	l.agent.mu.Lock()
+	defer l.agent.mu.Unlock()
+	return l.unacked == 0
+}
+
 // Ended is closed when the leg is over.
 func (l *Leg) Ended() <-chan struct{} { return l.ended }
 

@@ -105,6 +105,8 @@ func (c *checker) judgeGap(gap history.Span, listener, speaker history.LegID) (k
 	}
 	drains := !slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Kind != history.Drain })
 	switch {
+	case gap.From < max(c.legs[listener].Keyed, c.legs[speaker].Keyed): // the handshake takes two saves, and audio that has not begun has no gap
+		rule, limit, kind = "P1: a browser's audio begins within 5 s", crashSilence, "a browser's handshake"
 	case drains && slices.ContainsFunc(faults, func(f history.Fault) bool { return gap.From < f.To+handOver }):
 		rule, limit = "P2: a drain leaves a gap under 200 ms", drainSilence
 	case len(faults) == 0 && slices.ContainsFunc(c.Surges, func(surge history.Span) bool { return surge.Overlap(gap) > 0 }):

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// billingError is how far a record may be off near a fault, and calmError otherwise.
+	// billingError is how far a record may be off by P6. calmError is stricter, for a cluster in one place and away from faults.
 	billingError history.Time = 1
 	calmError    history.Time = 0.2
 	// takeover is how long an address that moves may be without a holder, beyond billingError.
@@ -213,7 +213,7 @@ func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 		}
 	}
 	slack := calmError
-	if c.troubled(start) || c.troubled(end) {
+	if c.Setup.RoundTrip > 0 || c.troubled(start) || c.troubled(end) {
 		slack = billingError
 	}
 	slack += c.stalled(history.Span{From: end.From, To: end.To + slack})

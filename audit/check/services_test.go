@@ -111,6 +111,7 @@ func TestEachBreachOfAServiceIsFound(t *testing.T) {
 		"P12: no key counts twice, and no entry that lacks one":    {all(script(history.MenuScript), hears(history.Invalid, 22, 23))},
 		"P12: a caller keeps its step in a menu":                   {all(script(history.MenuScript), hears(history.SecondMenu, 12, 20), hears(history.FirstMenu, 21, 22))},
 		"P1: audio is back within 5 s":                             {mixed(20, false)},
+		"P1: a browser's audio begins within 5 s":                  {func(h *history.History) { h.Legs[0].Keyed, h.Audio[0].From = 15, 15 }},
 		"P12: nobody hears a muted party, or a whisper to another": {mixed(15.3, true), all(mixed(15, true), hears(history.FirstVoice, 20.3, 20.3))},
 
 		"P12: no agent is offered two callers":            {queued(served, visit{2, 7, 9, 5000})},

@@ -92,12 +92,13 @@ func (p *play) enter(c *call) bool {
 	return c.a != nil && c.a.Seen().Answered != 0
 }
 
-// pickUp answers the phone that rings for a caller who has its 200 already, and has them talk.
+// pickUp answers the phone that rings for a caller who has its 200 already, and has them talk once the answer is saved.
 func (p *play) pickUp(c *call, longest time.Duration) {
 	p.pause(ringing)
 	from := history.Now()
 	c.b.Answer()
 	if c.granted(from, "a phone that rings on", c.b.Seen().Answered != 0) {
+		p.await(c, clearing, func() bool { return c.b.Acknowledged() || c.b.Seen().Ending != "" })
 		p.talk(c, longest)
 	} else {
 		c.b = nil

@@ -11,8 +11,8 @@ import (
 	"stayline/audit/message"
 )
 
-// Dial starts a call, in which the party hums the tone unless that is 0. The channel is closed once it is answered or has failed.
-func (a *Agent) Dial(call int, from, uri string, tone history.Tone) (*Leg, <-chan struct{}, error) {
+// Dial starts a call. The channel is closed once it is answered or has failed.
+func (a *Agent) Dial(call int, from, uri string) (*Leg, <-chan struct{}, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l, err := a.newLeg(call, rand.Text(), a.server)
@@ -20,7 +20,6 @@ func (a *Agent) Dial(call int, from, uri string, tone history.Tone) (*Leg, <-cha
 		return nil, nil, err
 	}
 	l.seen.Caller, l.local, l.remote, l.target = true, tagged(from, a.Domain), "<"+uri+">", uri
-	l.seen.Tone = tone
 	settled := make(chan struct{})
 	go func() {
 		defer close(settled)

@@ -111,8 +111,11 @@ func (p *play) anyCall() *call {
 
 func (p *play) dial(c *call) bool {
 	var err error
-	c.a, c.settled, err = c.caller.Dial(c.ID, c.from, c.uri, c.tone)
-	return !p.failed(err)
+	if c.a, c.settled, err = c.caller.Dial(c.ID, c.from, c.uri); p.failed(err) {
+		return false
+	}
+	c.a.Hum(c.tone)
+	return true
 }
 
 // ring dials, and reports whether the callee rings.

@@ -261,5 +261,8 @@ func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 	if slot, parked := c.Script.slot(); parked {
 		dialogs = append(dialogs, lamps.Dialog{Phone: lamps.Phone(slot), Tag: c.leg(c.Script.For).LocalTag + "-parked"})
 	}
+	for i, d := range dialogs {
+		dialogs[i].Reached = c.reachedAt(d.Phone.Tenant).UnixMilli()
+	}
 	return dialogs
 }

@@ -53,11 +53,12 @@ func (rs *recorders) ask(tenant string, setting directory.Recording) {
 	}
 }
 
-// absorb takes over the settings and the pauses of a call whose legs a transfer brings into this one.
+// absorb takes over the settings, the orders to record and the pauses of a call whose legs a transfer brings into this one.
 func (rs *recorders) absorb(other recorders) {
 	for _, r := range other {
-		if rs.ask(r.Tenant, r.Asked); r.Paused {
-			rs.add(r.Tenant).Paused = true
+		if rs.ask(r.Tenant, r.Asked); r.Paused || r.Demanded {
+			own := rs.add(r.Tenant)
+			own.Paused, own.Demanded = own.Paused || r.Paused, own.Demanded || r.Demanded
 		}
 	}
 }

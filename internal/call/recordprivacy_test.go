@@ -154,3 +154,21 @@ func TestANamesakeCannotPickUpAFormerTenantsCall(t *testing.T) {
 		w.refused(w.phone("101").Dial("*8"), 404, "not_found")
 	})
 }
+
+func TestARecordingOnDemandOutlastsAnAttendedTransferOnEitherCall(t *testing.T) {
+	for _, onSecond := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.recordCalls(directory.RecordOnDemand)
+			desk := w.phone("100")
+			customer, first := w.connect(w.carrier("second"), reception, desk)
+			w.give(order.Order{Action: order.StartRecording})
+			second, colleague := w.connect(desk, "101", w.phone("101"))
+			if onSecond {
+				first, second = second, first
+			}
+			first.TransferTo(second)
+			w.talks(customer, colleague)
+			expect(w, "the tracks", w.tracksRunning(), 1)
+		})
+	}
+}

@@ -33,6 +33,7 @@ func (c *call) newStep(env *Env) *step {
 		Now: env.Now, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
 	}}
 	s.Call = bridge{s}
+	s.hideNamesakes()
 	return s
 }
 
@@ -134,6 +135,9 @@ func (s *step) received(e Received) {
 }
 
 func (s *step) located(e Located) {
+	if s.outlives(e.Phone.Tenant) {
+		e.Contacts = nil
+	}
 	for _, l := range s.Legs {
 		if l.Phone() == e.Phone && e.Err == nil {
 			s.On(l).Route().Located(e.Contacts)

@@ -2,6 +2,7 @@ package call
 
 import (
 	"slices"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -22,13 +23,29 @@ func TenantOf(dir directory.Directory, caller auth.Caller, req *sipgo.Request) s
 
 // outlives reports whether a tenant has been deleted since the call reached it. Any that has its name now is a stranger to the call.
 func (s *step) outlives(tenant string) bool {
-	since := s.Record.StartedAt
-	for _, reached := range s.Record.Reached {
+	return directory.DeletedBetween(s.env.Directory, tenant, s.reachedAt(tenant), s.Now)
+}
+
+func (c *call) reachedAt(tenant string) time.Time {
+	for _, reached := range c.Record.Reached {
 		if reached.Tenant == tenant {
-			since = reached.At
+			return reached.At
 		}
 	}
-	return since.Before(s.Directory.DeletedAt(tenant))
+	return c.Record.StartedAt
+}
+
+// hideNamesakes takes those strangers out of the step's directory, since all else in a call knows a tenant by name.
+func (s *step) hideNamesakes() {
+	hide := func(tenant string) {
+		if tenant != "" && s.outlives(tenant) {
+			s.Directory = directory.Without(s.Directory, tenant)
+		}
+	}
+	hide(s.Record.Tenant)
+	for _, reached := range s.Record.Reached {
+		hide(reached.Tenant)
+	}
 }
 
 // othersSummaries describes the call to each other tenant that has a leg in it, as its record will.

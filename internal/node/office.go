@@ -56,10 +56,7 @@ func (o office) Set(setting directory.Setting, done func(error)) {
 }
 
 func (o office) Alert(alert call.Alert, done func()) {
-	receiver := func() alarm.Receiver {
-		tenant, _ := o.directory().Tenant(alert.Tenant)
-		return alarm.Receiver{URL: tenant.EmergencyWebhook, Secret: tenant.EmergencyWebhookSecret}
-	}
+	receiver := func() alarm.Receiver { return alarm.ReceiverOf(o.directory(), alert) }
 	go func() {
 		if alarm.Post(o.ctx, o.log, receiver, alert) {
 			done()

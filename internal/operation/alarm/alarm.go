@@ -10,6 +10,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/webhook"
 	"stayline/internal/call"
+	"stayline/internal/provision/directory"
 )
 
 const (
@@ -19,6 +20,15 @@ const (
 
 // Receiver is a tenant's webhook.
 type Receiver = webhook.Receiver
+
+// ReceiverOf returns none once the alert's tenant has been deleted.
+func ReceiverOf(dir directory.Directory, alert call.Alert) Receiver {
+	if directory.DeletedBetween(dir, alert.Tenant, alert.At, time.Now()) {
+		return Receiver{}
+	}
+	tenant, _ := dir.Tenant(alert.Tenant)
+	return Receiver{URL: tenant.EmergencyWebhook, Secret: tenant.EmergencyWebhookSecret}
+}
 
 // Post sends an alert as JSON until the receiver takes it, or there is none, and reports whether that came about.
 // It asks for the receiver at each try, since an operator may have corrected it.

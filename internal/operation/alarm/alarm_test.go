@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/provision/directory"
 )
 
 func TestAlertIsRepeatedUntilItIsTaken(t *testing.T) {
@@ -72,5 +73,21 @@ func TestAWaitingAlertGoesToACorrectedWebhook(t *testing.T) {
 	defer cancel()
 	if !Post(ctx, slog.New(slog.DiscardHandler), receiver, call.Alert{Call: "c"}) || !taken.Load() {
 		t.Error("the corrected webhook did not get the alert")
+	}
+}
+
+func TestANamesakeGetsNoAlertOfAFormerTenants(t *testing.T) {
+	const hook = "https://hook.example"
+	deleted := time.Now().Add(-time.Minute)
+	dir, err := directory.Build(directory.File{
+		Tenants: []directory.Tenant{{Name: "acme", Domain: "acme.test", EmergencyWebhook: hook}}, FormerTenants: map[string]time.Time{"acme": deleted},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for after, want := range map[time.Duration]string{-time.Second: "", time.Second: hook} {
+		if got := ReceiverOf(dir, call.Alert{Tenant: "acme", At: deleted.Add(after)}).URL; got != want {
+			t.Errorf("an alert from %v after the deletion goes to %q", after, got)
+		}
 	}
 }

@@ -86,6 +86,11 @@ type env struct {
 	seats seats
 }
 
+// former reports whether a dialog's tenant has been deleted. Any that has the name now is a stranger to it.
+func (e *env) former(d Dialog) bool {
+	return d.Reached != 0 && directory.DeletedBetween(e.Directory(), d.Phone.Tenant, time.UnixMilli(d.Reached), e.Loop.Now())
+}
+
 // New returns a service that holds no address yet.
 func New(cfg Config, view *cluster.View) *Service {
 	e := &env{Config: cfg, seats: seats{recent.New[sip.Flow, *registrar.Occupant](keptSeats)}}
@@ -175,7 +180,7 @@ func (s *Service) FromPeer(from ident.Incarnation, m Message) {
 			s.notifier.changed(topic{summaryEvent, mailbox})
 		}
 	case m.Question != nil:
-		s.send(from, Message{Answer: new(s.publisher.answer(*m.Question))})
+		s.send(from, Message{Answer: new(s.publisher.answer(*m.Question, s.env.former))})
 	case m.Answer != nil:
 		s.searches.answered(*m.Answer)
 	case m.Flash != nil:

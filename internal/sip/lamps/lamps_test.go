@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/registrar"
@@ -402,4 +403,27 @@ func TestLampThatChangesWhileARefreshIsStoredEndsRight(t *testing.T) {
 	w.services[1].Show(talking("b", 1, "101"))
 	w.Advance(soon)
 	w.want("the refresh and the lamp", fmt.Sprint(lamp.status, " ", lamp.shown), "200 confirmed")
+}
+
+func TestANamesakeNeitherSeesNorFindsAFormerTenantsCall(t *testing.T) {
+	w := newWorld(t, 1)
+	w.view.Level = level.Two
+	w.showView()
+	ring := func(id ident.CallID, extension string) {
+		call := ringing(id, extension, w.Now().UnixMilli())
+		call.Dialogs[0].Reached = w.Now().UnixMilli()
+		w.services[2].Show(call)
+		w.Advance(time.Second)
+	}
+	ring("former", "101")
+	file := provisioning()
+	file.FormerTenants = map[string]time.Time{"acme": w.Now()}
+	w.provision(file)
+	ring("own", "102")
+	desk := w.device("100", 1)
+	first, second := desk.subscribe("dialog", "101"), desk.subscribe("dialog", "102")
+	var found ident.CallID
+	w.services[1].FindRinging(Search{Phone: Phone{Tenant: "acme"}}, func(id ident.CallID) { found = id })
+	w.Advance(soon)
+	w.want("the lamps and the call found", fmt.Sprintln(first.shown, second.shown, found), "terminated early own\n")
 }

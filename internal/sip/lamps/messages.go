@@ -27,6 +27,8 @@ type Dialog struct {
 	// Since is when the call began to ring, in Unix milliseconds, and For the extension of the same tenant that waits.
 	Since int64  `cbor:"10,keyasint,omitempty"`
 	For   string `cbor:"11,keyasint,omitempty"`
+	// Reached is when the call came to the phone's tenant, in Unix milliseconds; 0 if that is not known.
+	Reached int64 `cbor:"120,keyasint,omitzero" level:"2"`
 }
 
 func (d Dialog) rings() bool { return d.Early && d.Incoming }

@@ -283,7 +283,7 @@ func (n *notifier) notify(sub *subscription) {
 			n.Loop.After(paceStep, func() { n.hurry(sub) })
 			return
 		}
-		l.state = dialogElements(watched.Extension, tenant.Domain, n.board.dialogs(watched))
+		l.state = dialogElements(watched.Extension, tenant.Domain, slices.DeleteFunc(n.board.dialogs(watched), n.former))
 	}
 	if l.state == "" || l.state == sub.shown {
 		return

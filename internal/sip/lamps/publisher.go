@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 )
@@ -23,8 +24,9 @@ const (
 
 // publisher shows the calls that this server owns to the servers that watch their tenants.
 type publisher struct {
-	loop loop.Loop
-	send func(to ident.Incarnation, message Message)
+	loop  loop.Loop
+	send  func(to ident.Incarnation, message Message)
+	level level.Level
 
 	calls    map[ident.CallID]Call
 	byTenant map[string]map[ident.CallID]struct{}
@@ -98,7 +100,7 @@ func (f *feed) wants(d Dialog) bool {
 }
 
 func (p *publisher) add(f *feed, call Call) {
-	if f.next.Calls = append(f.next.Calls, call); len(f.next.Calls) >= callsPerNews {
+	if f.next.Calls = append(f.next.Calls, level.Trim(p.level, call)); len(f.next.Calls) >= callsPerNews {
 		p.flush(f)
 	} else {
 		p.flushSoon(f)
@@ -162,13 +164,14 @@ func (p *publisher) watch(from ident.Incarnation, w watch) {
 }
 
 func (p *publisher) setView(view *cluster.View) {
+	p.level = view.Level
 	p.feeds = slices.DeleteFunc(p.feeds, func(f *feed) bool { return view.Fenced(f.to) })
 }
 
-func (p *publisher) answer(q question) answer {
+func (p *publisher) answer(q question, former func(Dialog) bool) answer {
 	best := answer{Ticket: q.Ticket}
 	consider := func(call Call, left bool) {
-		if i := slices.IndexFunc(call.Dialogs, q.Matches); i >= 0 && call.ID > q.After {
+		if i := slices.IndexFunc(call.Dialogs, q.Matches); i >= 0 && call.ID > q.After && !former(call.Dialogs[i]) {
 			best = best.or(answer{q.Ticket, call.ID, call.Dialogs[i].Since, left})
 		}
 	}

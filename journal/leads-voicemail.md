@@ -1,10 +1,10 @@
 # Leads on menus and voicemail
 
-These come from reading the code, and none has been shown.
+These come from reading the code. One was real: if an extension was reused while a backup ran, its next holder after a restore would have got the newer messages.
+A backup now leaves out a mailbox that is newer than its provisioning (`TestABackupHasNoMailboxThatIsNewerThanItsProvisioning`). The rest could lose or leak nothing, and have not been tried.
 
 | Lead | If it is real |
 |---|---|
-| A mailbox is closed and its extension reused while a backup runs. The backup then has messages that are newer than its counts of closed mailboxes. | After a restore, that extension's next holder gets them. |
 | Closing a mailbox sends no NOTIFY. | A lit lamp stays lit until the phone next asks. |
 | A mailbox that was closed by mistake cannot be reopened. | The operator can download its messages, but not its greeting. |
 | Hold music is loaded under the relay's lock. | A first hold with long music delays other anchors. |

@@ -60,6 +60,8 @@ func (FileError) BadInput() bool { return true }
 type writer struct {
 	file   *os.File
 	packed *gzip.Writer
+	// closed has the provisioning's counts of closed mailboxes, by tenant and extension.
+	closed map[[2]string]uint32
 }
 
 // write replaces the file only once all of it is on disk. Only its owner can read it.
@@ -74,7 +76,7 @@ func write(path string, fill func(*writer) error) error {
 		if err != nil {
 			return err
 		}
-		if err := fill(&writer{file, packed}); err != nil {
+		if err := fill(&writer{file: file, packed: packed}); err != nil {
 			return err
 		}
 		return packed.Close()
@@ -102,6 +104,10 @@ func (w *writer) begin(head header, provisioning io.Reader) (int, error) {
 		count++
 		return out.Tenant(tenant)
 	}})
+	w.closed = map[[2]string]uint32{}
+	for _, former := range rest.FormerMailboxes {
+		w.closed[[2]string{former.Tenant, former.Extension}] = former.Closed
+	}
 	if err == nil {
 		err = out.Finish(rest)
 	}

@@ -19,19 +19,33 @@ const notesPerRequest = 2000
 // saveNotes adds the tenants' messages, recordings, greetings and settings made by phone.
 func (s *Summary) saveNotes(ctx context.Context, client *api.Client, file *writer, progress func(Summary)) error {
 	for note, err := range api.List[api.Note](ctx, client, "/v1/notes", url.Values{}) {
-		switch {
-		case err != nil:
+		if err == nil {
+			err = s.saveNote(note, file, progress)
+		}
+		if err != nil {
 			return err
-		case note.Lost:
-			s.Lost = append(s.Lost, note.Key)
-		default:
-			if err := json.NewEncoder(file.packed).Encode(map[string]api.Note{noteField: note}); err != nil {
-				return err
-			}
-			s.countNote(note, progress)
 		}
 	}
 	return nil
+}
+
+func (s *Summary) saveNote(note api.Note, file *writer, progress func(Summary)) error {
+	switch {
+	case file.predates(note):
+		return nil
+	case note.Lost:
+		s.Lost = append(s.Lost, note.Key)
+		return nil
+	}
+	s.countNote(note, progress)
+	return json.NewEncoder(file.packed).Encode(map[string]api.Note{noteField: note})
+}
+
+// predates reports whether the backup's provisioning is older than a note's mailbox. After a restore, that note would go
+// to whoever next had the extension.
+func (w *writer) predates(note api.Note) bool {
+	box, is := mailbox.BoxOf(note.Key)
+	return is && box.Earlier > w.closed[[2]string{box.Tenant.Name, box.Extension}]
 }
 
 func (s *Summary) countNote(note api.Note, progress func(Summary)) {

@@ -58,4 +58,4 @@ Of 2,400 fresh seeds, none broke a promise of queues, and four failed on bills. 
 An ACK can still be lost behind a save that is needed, as in any call. The other two are open: a caller's bill that is right to about 1 s has a needless doubt. They are `TestQueueSeeds -first 880405 -seeds 1` and `TestQueueRaceSeeds -first 880592 -seeds 1`.
 
 **Every call recorded, on too few cores.** `contact-centre` with `recorded_share: 1` and seed 4471 failed on 3 cores, where the lab itself ran 261 ms late. Offers took up to 1,970 ms, and `lost_places` was 2.
-One recording lacked an agent's side for 6 s after the freeze without saying so, and another had a gap of 2,044 ms. The same seed passed on 11 cores. Neither recording was traced, so the unreported gap is an open lead.
+One recording lacked an agent's side for 6 s after the freeze without saying so, and another had a gap of 2,044 ms. The same seed passed on 11 cores. Neither recording was traced, but [two causes of unlisted gaps](recording.md#chunks-that-may-overlap) have since been fixed.

@@ -33,6 +33,7 @@ type Conversation struct {
 	mu      sync.Mutex
 	chunk   media.Chunk // What names its chunks.
 	waiting [media.Channels]backlog
+	keyed   [media.Channels]bool // The last packet was a key's.
 }
 
 // Converse records for the Spec's Track until Stop.
@@ -77,6 +78,7 @@ func (c *Conversation) hear(channel uint8, p packet.RTP, muted bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.keyed[channel] = len(p.Payload()) == wordless && p.PayloadType() != typeComfortNoise && codecs.Of(p.PayloadType()) == media.NoCodec
 	if !c.waiting[channel].add(p, codec, c.zero) {
 		lostAudio.Add(packetTime.Seconds())
 	}
@@ -104,6 +106,7 @@ func (c *Conversation) turn() {
 	c.mu.Lock()
 	for i := range c.channels {
 		c.channels[i].packets, c.waiting[i] = c.waiting[i], c.channels[i].packets[:0]
+		c.channels[i].keyed = c.keyed[i]
 	}
 	c.mu.Unlock()
 	now, whole := int64(time.Since(c.zero)/sampleTime), span{math.MaxInt64, 0}
@@ -144,6 +147,7 @@ type channel struct {
 	reel
 	packets backlog
 	newest  heard
+	keyed   bool   // That is a key's, and so does not say that silence follows.
 	covered int64  // Up to where the sender is accounted for.
 	hushed  []span // The suppressed silence that is in no chunk yet.
 }
@@ -166,7 +170,7 @@ func (c *channel) wind(now int64, whole span) span {
 		c.newest, c.covered = p, max(c.covered, placed.until)
 	}
 	// A turn that is late follows a freeze, in which the sender may have spoken.
-	if c.newest.codec == media.NoCodec && c.covered > 0 && now-c.covered < int64(2*conversationTurn/sampleTime) {
+	if c.newest.codec == media.NoCodec && !c.keyed && c.covered > 0 && now-c.covered < int64(2*conversationTurn/sampleTime) {
 		c.hush(now)
 	}
 	for _, hushed := range c.hushed {

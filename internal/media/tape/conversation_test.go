@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -141,5 +142,36 @@ func BenchmarkConversation(b *testing.B) {
 			c.Heard(p)
 		}
 		c.turn()
+	}
+}
+
+func TestSpeechThatIsMissingIsListed(t *testing.T) {
+	for seed := range uint64(300) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			// A fault loses the oldest packets or the newest, and holds the rest back. They then come so many at a time.
+			from, length, pace := 10+random.IntN(40), 10+random.IntN(150), 1+random.IntN(8)*random.IntN(8)
+			kept, keepsOldest, afterKey := random.IntN(2)*random.IntN(2*length), random.IntN(2) == 0, random.IntN(2) == 0
+			var waiting []packet.RTP
+			made, audio := converse(t, func(frame int, near *sender, said func(packet.RTP)) {
+				if frame == from && afterKey {
+					said(near.next(frame, 101, 4))
+				}
+				switch waiting = append(waiting, near.next(frame, media.TypePCMU, frameSize)); {
+				case frame < from || frame >= from+length:
+					for range min(pace, len(waiting)) {
+						said(waiting[0])
+						waiting = waiting[1:]
+					}
+				case keepsOldest:
+					waiting = waiting[:min(kept, len(waiting))]
+				default:
+					waiting = waiting[max(0, len(waiting)-kept):]
+				}
+			})
+			if lacks := int64(5000 - bytes.Count(audio, []byte{0x20})/8); lacks-made.Shown().LostMS >= 100 {
+				t.Errorf("seed %d lacks %d ms, and lists %v", seed, lacks, made.Shown().Gaps)
+			}
+		})
 	}
 }

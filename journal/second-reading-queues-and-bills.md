@@ -20,7 +20,7 @@ The verdicts come from reading. No lab scenario was run again, and the lab's net
 | e91870d4 and 3003c42f: an anchor that missed the first packet of a caller with early media does not date its answer. | The old judge demanded what gave a bill 6.6 s too long in the lab. The true length must still lie within the doubt. |
 | 020e4ede: the lab's 250 ms for a passed caller holds only until the run's end. | This followed a failure, and how late an offer comes in the final hang-up is now judged by nothing. The delay of offers already had that bound. Order is what is promised, and the new rule judges it throughout, with a doctored trace to show that. |
 | c2b3af94: a browser's silence counts only after its handshake. | It applies only to a browser without keys, so no takeover gains from it. |
-| Any fault may explain a gap in a mixed call. | A mixer may be on any server, and the gap's limit stands. A gap that the fault of an uninvolved server caused would pass, so the judge should learn where the mixer is. |
+| Any fault may explain a gap in a mixed call. | A mixer may be on any server, and the gap's limit stands. A gap that the fault of an uninvolved server caused would have passed, so now only a fault that touches one of the mix's calls or their anchors explains it. |
 | A recording need not hold packets from outside its time. | The file's own start and end are still judged against the call's. |
 
 ## As strict as before

@@ -56,6 +56,7 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 	nettest.Must(t, err)
 	file.Tenants = []directory.Tenant{{Name: "acme", Record: directory.RecordAlways, AnnounceRecording: true, Prompts: map[string]string{"call_is_recorded": notice}}}
 	s.apply(file)
+	annsLulls, bobsLulls, cysLulls := ann.watchLulls(), bob.watchLulls(), cy.watchLulls()
 	ann.call(bob)
 	// Each stretch of talk outlasts what the next fault may cost.
 	var talks [][2]time.Time
@@ -103,6 +104,9 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 	if !slices.ContainsFunc(frames[1], tone(signals["main"])) || slices.ContainsFunc(frames[1], ann.tone) {
 		t.Error("the second channel lacks the announcement, or has the caller")
 	}
+	from, until := talks[0][1], talks[len(talks)-1][1] // The announcement is over by then.
+	s.requireHolesListed(made, "caller", frames[0], from, until, annsLulls())
+	s.requireHolesListed(made, "callee", frames[1], from, until, append(bobsLulls(), cysLulls()...))
 	loud := func(frame []byte) bool { return slices.ContainsFunc(frame, func(b byte) bool { return b != 0 }) }
 	for _, channel := range frames {
 		if slices.ContainsFunc(channel[frameAt(pausedAt)+1:frameAt(resumedAt)], loud) {

@@ -23,6 +23,8 @@ type call struct {
 	records []records.Record
 	owners  tenures
 	faults  []*fault // Those that touched it, in order.
+	// silencers adds those that touched its mix.
+	silencers []*fault
 }
 
 // end is one dialog of an endpoint.
@@ -142,6 +144,7 @@ func (j *judge) readCalls() {
 			c.faults = faults
 		}
 	}
+	j.readMixes()
 }
 
 // touches reports whether a node that the fault stopped owned the call, or held an address that it used.

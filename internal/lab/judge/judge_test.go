@@ -232,6 +232,17 @@ func TestAFaultTouchesEveryCallThatTransfersHaveJoined(t *testing.T) {
 	}
 }
 
+func TestOnlyAFaultThatTouchesItsMixExplainsAGap(t *testing.T) {
+	for mix, explained := range map[trace.CallID]bool{1: true, 3: false} {
+		y := newStory(t)
+		y.calls[1].Mix, y.calls[3].Mix = 1, mix
+		y.gap(bystanderEnd, 10, 10.1)
+		if report := y.judge(); report.Goal[scenario.BystanderGap].OK != explained {
+			t.Errorf("in mix %d: %s", mix, report.Summary())
+		}
+	}
+}
+
 func TestMissedGoalsAreOnlyReported(t *testing.T) {
 	for _, tc := range []doctored{
 		{"slow takeover", scenario.SilenceWorst, func(y *story) { y.gap(movedEnd, 11, 12) }},

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 )
@@ -33,10 +35,35 @@ func (j *judge) judgeMixes() {
 	}
 }
 
-// silencers returns the faults that may have cut the call's audio. A mix depends on other calls' servers too.
-func (j *judge) silencers(c *call) []*fault {
-	if c.Mixed {
-		return j.faults
+// readMixes finds the faults that may have cut each mix's audio.
+func (j *judge) readMixes() {
+	mixes := map[trace.CallID][]*call{}
+	for _, c := range j.calls {
+		if c.silencers = c.faults; c.Mix != 0 {
+			mixes[c.Mix] = append(mixes[c.Mix], c)
+		}
 	}
-	return c.faults
+	for _, calls := range mixes {
+		var faults []*fault
+		for _, f := range j.faults {
+			// A mixer whose fixed address is lost may go to any other.
+			anywhere := j.scenario.Addresses == scenario.Fixed && len(faults) > 0
+			if anywhere || slices.ContainsFunc(calls, func(c *call) bool { return slices.Contains(c.faults, f) || j.hitsMixerOf(f, c) }) {
+				faults = append(faults, f)
+			}
+		}
+		for _, c := range calls {
+			c.silencers = faults
+		}
+	}
+}
+
+// hitsMixerOf reports whether a fault struck an address at which the call has had an anchor. A mixer begins beside one, and
+// stays there when that call has left.
+func (j *judge) hitsMixerOf(f *fault, c *call) bool {
+	return slices.ContainsFunc(c.ends, func(e *end) bool {
+		return slices.ContainsFunc(e.paths, func(path timed[trace.Path]) bool {
+			return path.at <= f.At && f.hadAddress(j, path.event.Anchor.Addr(), f.At)
+		})
+	})
 }

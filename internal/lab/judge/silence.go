@@ -79,7 +79,7 @@ func (j *judge) judgeGap(c *call, e *end, gap *trace.Gap) (worst time.Duration) 
 		}
 		worst = max(worst, limited)
 	}
-	for _, f := range j.silencers(c) {
+	for _, f := range c.silencers {
 		if !f.felt(gap.From, gap.To) {
 			continue
 		}

@@ -103,8 +103,8 @@ type Call struct {
 	// Lost says why an answered call ended against its parties' will; empty if it did not.
 	Lost  string `json:"lost,omitempty"`
 	Audio bool   `json:"audio,omitempty"`
-	// Mixed says that its audio has passed through a mixer.
-	Mixed bool `json:"mixed,omitempty"`
+	// Mix is set if its audio has passed through a mixer. It is the supervised call, or the first in the room.
+	Mix CallID `json:"mix,omitempty"`
 	// Parent is the call being transferred, for a Consultation or a Retrieval. Joined says that the transfer made the two one.
 	Parent CallID `json:"parent,omitempty"`
 	Joined bool   `json:"joined,omitempty"`

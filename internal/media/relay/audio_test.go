@@ -166,6 +166,40 @@ func TestMusicReplacesThePeerWithoutSteppingBack(t *testing.T) {
 	}
 }
 
+func TestMusicInAnEndsOpeningDoesNotStepBack(t *testing.T) {
+	for _, first := range []uint16{1<<15 - 1, 1<<16 - 8} { // The music is behind the one peer, and ahead of the other.
+		s := newSite(t)
+		x := s.server()
+		a, b := s.call(x, x)
+		a.sequence = first
+		var got []packet.RTP
+		talkUntil := func(count int) {
+			eventually(t, "packets", func() bool {
+				a.speak()
+				if data, _ := b.receive(hush); data != nil {
+					got = append(got, bytes.Clone(data))
+				}
+				return len(got) == count
+			})
+		}
+		talkUntil(1)
+		b.spec.Music = media.Music{On: true, PayloadType: media.TypePCMA}
+		b.install()
+		talkUntil(6)
+		b.spec.Music = media.Music{}
+		b.install()
+		talkUntil(2 * stream.OpeningPackets)
+		for i, p := range got {
+			for k, earlier := range got[:i] {
+				if (p.SSRC() == earlier.SSRC() || i < stream.OpeningPackets && k == i-1) && int16(p.Sequence()-earlier.Sequence()) <= 0 {
+					t.Fatalf("packet %d has sequence %d, after %d", i, p.Sequence(), earlier.Sequence())
+				}
+			}
+		}
+		a.reaches(b)
+	}
+}
+
 func TestAHeldEndWithoutG711GetsRTCP(t *testing.T) {
 	s := newSteppedSite(t)
 	x := s.server()

@@ -21,6 +21,7 @@ const (
 
 // room is a tenant's conference. All must hear its chair, which shows that they are in one mix.
 type room struct {
+	mix     trace.CallID
 	parties []*party
 	chair   *party
 	heard   bool // The chair has been speaking for long enough.
@@ -37,10 +38,10 @@ type party struct {
 func (c *call) joinRoom() *party {
 	t := c.traffic
 	if t.rooms[c.tenant] == nil {
-		t.rooms[c.tenant] = &room{}
+		t.rooms[c.tenant] = &room{mix: c.ID}
 	}
 	p := &party{listener: listener{end: c.pair[0]}, room: t.rooms[c.tenant]}
-	c.Mixed, p.room.parties = true, append(p.room.parties, p)
+	c.Mix, p.room.parties = p.room.mix, append(p.room.parties, p)
 	p.Stream.Say(audio.Murmur(c.tenant))
 	return p
 }

@@ -45,7 +45,7 @@ func (c *call) supervise() {
 	target.by = &supervisor{listener: listener{end: listening.pair[0]}, target: target}
 	c.stopAudio()
 	c.solo, listening.solo = target, target.by
-	c.Mixed, listening.Mixed = true, true
+	c.Mix, listening.Mix = c.ID, c.ID
 	agent.Stream.Say(agentMark)
 	target.customer.Stream.Say(customerMark)
 	listening.pair[0].Stream.Say(audio.Unheard)

@@ -29,6 +29,9 @@ so the cause was sought in the code. Packets that came over a second late were t
 for suppressed silence: a test with a burst of 2 s kept 151 of 250 packets and listed no gap. Now each packet of a turn is dated back from those after it, and the hole before a stream that is still late is listed.
 It is not proven that this was that run's cause. The lab's judge could also blame a file for packets that an agent had sent before the call was connected, and was mended too.
 
+A test of 300 random losses and bursts then found a second cause. After a key's packet the recorder took all that followed for suppressed silence, as after comfort noise. A loss of 1,880 ms was listed as 351.
+Now only comfort noise and a mute have that effect. Speech that begins in an outage, after comfort noise, is still listed only from the last turn before its packets return.
+
 ## The draft is not a script's transaction
 
 The ledger keeps one numbered transaction for each call, so that an heir can repeat it. A recorder's would have displaced a queue's. But a save is conditional on the call's serial, so whatever goes with
@@ -38,6 +41,8 @@ it is applied exactly once without a number. `Effects.Notes` is that. Its price 
 
 A standby holds a copy of the anchor's `Spec`, and would record from it for as long as a takeover lasts. So a pause is answered only once the holder has confirmed the new `Spec`, which waits for the standbys.
 The members also blank each pause when they make the file, but that alone would have left the chunks on their disks.
+
+In a drain to fixed addresses, the anchor that an end has just left goes on recording for a moment. It was not stored, so the call's heir neither paused nor removed it (recorded seed 61010796). It is stored now.
 
 Keys sent by INFO were in the call's saved value while on their way, and so in the log. In a pause the value has a placeholder, and an heir refuses the key. Codes such as `*1` during a call were left out for the same
 reason: an anchor that collects keys has the call store the last one.

@@ -18,6 +18,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/recording"
+	"stayline/internal/records"
 	files "stayline/internal/sounds"
 )
 
@@ -165,6 +166,7 @@ func (w *world) judgeRecordings() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(w.sounds.talks)) {
 		t := w.sounds.talks[id]
+		w.judgeInheritedPause(id)
 		pauses := w.pausesOf(id)
 		missed := slices.DeleteFunc(slices.Clone(t.heardAt), func(at time.Duration) bool {
 			return slices.ContainsFunc(pauses, func(p span) bool { return p.from <= at && at <= p.to }) || len(t.made) > 0 && t.made[0].hasNear(at)
@@ -174,6 +176,35 @@ func (w *world) judgeRecordings() {
 			w.fail("call %s has %d recordings, without what was said at %v", id, len(t.made), missed)
 		}
 	}
+}
+
+// judgeInheritedPause requires silence of a call that a paused one was joined to, until it is itself told to resume.
+func (w *world) judgeInheritedPause(id ident.CallID) {
+	t := w.sounds.talks[id]
+	for _, transfer := range w.transfersOf(id) {
+		other, joined := w.sounds.talks[transfer.Consultation], transfer.At.Sub(epoch)
+		paused := other != nil && other.confirmedAt[0] != 0 && other.confirmedAt[0] < joined && (other.orderedAt[1] == 0 || other.orderedAt[1] > joined)
+		resuming := t.orderedAt[1] != 0 && t.orderedAt[1] <= joined && (t.confirmedAt[1] == 0 || t.confirmedAt[1] >= joined)
+		until := w.now
+		if t.orderedAt[1] > joined {
+			until = t.orderedAt[1]
+		}
+		for at := joined + listenEvery; paused && !resuming && len(t.made) > 0 && at+listenEvery <= until; at += listenEvery {
+			if t.made[0].hasNear(at) {
+				w.fail("call %s has sound from %v, though a paused call was joined to it at %v", id, at, joined)
+				return
+			}
+		}
+	}
+}
+
+func (w *world) transfersOf(id ident.CallID) []records.Transfer {
+	for _, record := range w.judge.records {
+		if record.ID == id {
+			return record.Transfers
+		}
+	}
+	return nil
 }
 
 // pausesOf returns when a call may have been paused: by its own order, or by one that an attended transfer brought in.
@@ -187,16 +218,14 @@ func (w *world) pausesOf(id ident.CallID) (pauses []span) {
 	if t.orderedAt[0] != 0 {
 		pauses = append(pauses, span{t.orderedAt[0], resumed})
 	}
-	for _, record := range w.judge.records {
-		for _, transfer := range record.Transfers {
-			joined := transfer.At.Sub(epoch)
-			switch {
-			case record.ID != id || !slices.ContainsFunc(w.pausesOf(transfer.Consultation), func(p span) bool { return p.from <= joined && joined <= p.to }):
-			case t.orderedAt[1] > joined:
-				pauses = append(pauses, span{joined, resumed})
-			default:
-				pauses = append(pauses, span{joined, never})
-			}
+	for _, transfer := range w.transfersOf(id) {
+		joined := transfer.At.Sub(epoch)
+		switch {
+		case !slices.ContainsFunc(w.pausesOf(transfer.Consultation), func(p span) bool { return p.from <= joined && joined <= p.to }):
+		case t.orderedAt[1] > joined:
+			pauses = append(pauses, span{joined, resumed})
+		default:
+			pauses = append(pauses, span{joined, never})
 		}
 	}
 	return pauses

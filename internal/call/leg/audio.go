@@ -43,9 +43,9 @@ type Audio struct {
 
 	// Conversion is the mix that it shares with a peer whose codec it lacks.
 	Conversion *media.Mix `cbor:"150,keyasint,omitempty" level:"2"`
+	Former     former     `cbor:"120,keyasint,omitzero" level:"2"`
 
 	allocateAt time.Time // When to ask for an anchor again.
-	former     former
 }
 
 // Uses reports whether the anchor is one of the end's.
@@ -55,7 +55,7 @@ func (a *Audio) Uses(anchor netip.AddrPort) bool { return a.Anchor == anchor || 
 func (a *Audio) AskAgain() { a.allocateAt = time.Time{} }
 
 func (a *Audio) deadline() time.Time {
-	return txn.Earliest(a.allocateAt, a.former.askAt, a.Destination.lookAt)
+	return txn.Earliest(a.allocateAt, a.Former.AskAt, a.Destination.lookAt)
 }
 
 // Drop forgets an anchor that is gone.
@@ -97,7 +97,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 
 // settle asks for a phone's anchor at its own server, and for a carrier's at the owner.
 func (a *Audio) settle(s Side) {
-	a.former.settle(s)
+	a.Former.settle(s)
 	if !a.allocateAt.After(s.Now) {
 		a.AskAgain()
 	}
@@ -159,7 +159,7 @@ func (a *Audio) offerOnward(s Side, offer *sdp.Description) {
 func (a *Audio) moveOnward(s Side, offer sdp.Description) bool {
 	moved := a.Onward.IsValid() && offer.RTP == s.Advertised(a.Onward)
 	if moved {
-		a.former = former{anchor: a.Anchor, askAt: s.Now.Add(formerAskEvery)}
+		a.Former = former{Anchor: a.Anchor, AskAt: s.Now.Add(formerAskEvery)}
 		a.moveTo(a.Onward)
 		s.Reports = append(s.Reports, a.Anchor) // Its first may have come before it counted.
 	}
@@ -223,7 +223,7 @@ func (l *Leg) Spec(far Far, music string) media.Spec {
 }
 
 // spare is the end's onward anchor or else its former one, if it has either.
-func (a *Audio) spare() netip.AddrPort { return cmp.Or(a.Onward, a.former.anchor) }
+func (a *Audio) spare() netip.AddrPort { return cmp.Or(a.Onward, a.Former.Anchor) }
 
 // SpareSpec returns what the end's spare anchor is to do, if it has one, given the Spec of its present anchor. The end
 // may send to an onward one as soon as it has our offer (RFC 3264 §8.3.1), so it passes audio on. It sends none.

@@ -15,35 +15,40 @@ const (
 
 // former is the anchor that an end has just left in a drain. Some ends send to wherever their audio last came from, and
 // that anchor went on sending until we had the end's 200. So it passes the end's audio on for a moment, and an end
-// that still sends there is told again. It is not stored: an heir's own re-INVITE or probe does as much.
+// that still sends there is told again. An heir must know of it, or it would go on recording through a pause.
 type former struct {
-	anchor netip.AddrPort
-	askAt  time.Time
+	Anchor netip.AddrPort `cbor:"1,keyasint" level:"2"`
+	AskAt  time.Time      `cbor:"2,keyasint" level:"2"`
+	Told   bool           `cbor:"3,keyasint,omitempty" level:"2"`
 	asks   int
-	told   bool
 }
 
 func (f *former) settle(s Side) {
 	switch {
-	case !f.anchor.IsValid():
-	case s.State != Up || !s.View.Reachable(f.anchor.Addr()) || f.asks == formerAsks && !f.askAt.After(s.Now):
-		*f = former{}
-	case !f.askAt.After(s.Now):
-		f.asks, f.askAt, s.Reports = f.asks+1, s.Now.Add(formerAskEvery), append(s.Reports, f.anchor)
+	case !f.Anchor.IsValid():
+	case s.State != Up || !s.View.Reachable(f.Anchor.Addr()) || f.asks == formerAsks && !f.AskAt.After(s.Now):
+		f.drop(s)
+	case !f.AskAt.After(s.Now):
+		f.asks, f.AskAt, s.Reports = f.asks+1, s.Now.Add(formerAskEvery), append(s.Reports, f.Anchor)
 	}
 }
 
+func (f *former) drop(s Side) {
+	*f = former{}
+	s.Note(Learnt)
+}
+
 // Left reports whether the end has just left the anchor.
-func (a *Audio) Left(anchor netip.AddrPort) bool { return a.former.anchor == anchor }
+func (a *Audio) Left(anchor netip.AddrPort) bool { return a.Former.Anchor == anchor }
 
 // ReportOfFormer takes a report of the anchor that the end has just left.
 func (a *Audio) ReportOfFormer(s Side, r media.Report) {
-	switch f := &a.former; {
+	switch f := &a.Former; {
 	case f.asks == 0:
 	case !r.Flowing():
-		*f = former{}
-	case !f.told && s.State == Up:
-		f.told = true
+		f.drop(s)
+	case !f.Told && s.State == Up:
+		f.Told = true
 		s.offers().want(0)
 	}
 }

@@ -114,7 +114,7 @@ func (s Side) Leave() {
 	if s.Queue.drop(sipgo.OPTIONS, sipgo.REFER, sipgo.UPDATE); s.State != Up { // Digits go ahead of a BYE.
 		s.Queue.drop(sipgo.INFO)
 	}
-	s.State, s.Reinvite, s.Audio.former = Clearing, session.Schedule{}, former{}
+	s.State, s.Reinvite, s.Audio.Former = Clearing, session.Schedule{}, former{}
 	s.probeAt, s.Timer.Due, s.Audio.allocateAt = time.Time{}, time.Time{}, time.Time{}
 	s.Note(Learnt)
 }

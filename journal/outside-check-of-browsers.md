@@ -26,10 +26,11 @@ Each end said a tone of its own, and the check was which tone the other heard.
 
 ## Leads
 
+One lead could leak: traces showed a mobile's `pn-prid`. They now hide it. Those below have not been tried. The first can end a call, and the rest lose no data and give no wrong answer.
+
 - JsSIP still hangs up if the two re-INVITEs cross by chance, as around a transfer. Asking a browser by UPDATE without SDP would avoid that in takeovers.
 - The parser drops a browser's `red`, so `ClearOf` does not see its number. Firefox's and Safari's rules for numbers were not tried.
 - A browser's DTLS `close_notify` is ignored. It could clear the peer of a closed tab at once.
 - Repeated flights keep their records' sequence numbers, where RFC 6347 §4.2.4 has new ones. A client that got a record but threw its message away would take the copy for a replay.
-- Traces do not appear to mask a mobile's `pn-prid`.
 - With BGP, while no server has an IPv6 session, all count as unfit. IPv4 calls outlive a loss, but nothing is lent and a drain is refused. No test keeps this.
 - Not run: IPv6, fixed addresses, NAT, two sites, baresip, push, and real signatures. Signing, verifying and `Supersede` were only read, and no disk was slowed to make saves overlap.

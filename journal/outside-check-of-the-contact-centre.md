@@ -16,10 +16,12 @@ namesakes that [listen](bugs/centre-namesake-hears-former-tenant.md) or [pick up
 
 ## Leads
 
-These were read in the code and not tried.
+These were read in the code, and later tried in Go tests.
 
-- Lamps know a tenant by its name alone, so a namesake's may show a deleted tenant's calls. A caller in a deleted tenant's menu would go on in the namesake's.
-- An `on_demand` recording is not carried on if an attended transfer's REFER goes on the other call.
-- A repeated transfer order gets 404 once its call has ended, though it was carried out.
+| Lead | Outcome |
+|---|---|
+| Lamps and menus know a tenant by its name alone. | [Real, and fixed](bugs/namesake-shares-live-calls.md), with transfers, parking, mailboxes and alerts. |
+| An `on_demand` recording is not carried on if an attended transfer's REFER goes on the other call. | Real, and fixed. `TestARecordingOnDemandOutlastsAnAttendedTransferOnEitherCall` |
+| A repeated transfer order gets 404 once its call has ended, though it was carried out. | The reference says so, and nothing is done twice. It was left, since keeping each order's key would cost a note. |
 
 Opus, SRTP, browsers, two sites, lost disks, S3, the webhook and upgrades were not tested.

@@ -78,6 +78,8 @@ type call struct {
 	limits limits
 	// judged are the talkers for whom the settings of recording were last read.
 	judged talkers
+	// orphaned is the time between the loss of the last owner and this one's first step.
+	orphaned Outage
 	// referredAt is the arrival of a REFER that the last step accepted.
 	referredAt time.Time
 	unmade     *unmade

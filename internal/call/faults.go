@@ -52,7 +52,7 @@ func (s faults) adopted(e Adopted) {
 		if s.Record.Takeovers += int(raised); s.Offered && raised > 1 { // Owners that died before their first save count too.
 			s.Record.Takeovers--
 		}
-		s.FaultAt = o.From
+		s.FaultAt, s.orphaned = o.From, Outage{From: o.From, To: s.Now}
 		s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), cmp.Or(e.LentAt, e.Back)))
 		for _, l := range s.Legs {
 			s.catchUp(l, e.Lapses, o)
@@ -256,6 +256,19 @@ func (s faults) anyCutOff() bool {
 		}
 	}
 	return false
+}
+
+// allowForHandover marks a datagram late if its address changed hands while the call had no owner. The last holder kept
+// its earlier copies, and may have stopped with them.
+func (s faults) allowForHandover(e Received) Received {
+	if s.orphaned.To.IsZero() || e.Late || e.Flow.Transport.Reliable() {
+		return e
+	}
+	moved := s.View.Addresses[e.Flow.Local.Addr()].Handover.At
+	if since := e.At.Sub(moved); since > 0 && since < txn.T2+txn.T1 && s.orphaned.From.Sub(moved) < txn.T1 && moved.Before(s.orphaned.To) {
+		e.Late, e.Calm, e.After = true, since, Outage{From: txn.Earliest(s.orphaned.From, moved), To: moved}
+	}
+	return e
 }
 
 func (s faults) flowFailed(e FlowFailed) {

@@ -53,13 +53,12 @@ func TestAFormerTenantsCallReachesNothingOfANamesakes(t *testing.T) {
 			}
 		},
 		"a message": func(w *world, _ *end) func() {
-			w.phone("101")
-			a := w.phone("103").Dial("101")
+			a := w.phone("103").Dial("200")
 			return func() {
 				w.wait(20 * time.Second)
 				a.HangUp()
 				w.wait(5 * time.Second)
-				w.hasMessages("101", 0, 0)
+				w.hasMessages("200", 0, 0)
 				expect(w, "the drafts", w.drafts(), 0)
 			}
 		},
@@ -79,10 +78,10 @@ func TestAFormerTenantsCallReachesNothingOfANamesakes(t *testing.T) {
 					office(f)
 					f.FormerTenants = map[string]time.Time{"acme": w.env().Now}
 				})
-				before := len(desk.Calls)
+				before := len(desk.Calls) + len(other.Calls)
 				goOn()
 				w.wait(time.Minute)
-				expect(w, "the calls to the namesake's phones", len(desk.Calls)-before+len(other.Calls), 0)
+				expect(w, "the calls to the namesake's phones", len(desk.Calls)+len(other.Calls)-before, 0)
 			})
 		})
 	}

@@ -59,7 +59,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	case CallingBack:
 		s.callingBack(e)
 	case Received:
-		s.received(e)
+		s.received(faults{s}.allowForHandover(e))
 	case Located:
 		s.located(e)
 	case Resolved:

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -12,6 +11,7 @@ import (
 	"stayline/internal/lab/trace"
 	"stayline/internal/media"
 	"stayline/internal/records"
+	"stayline/internal/server/callstore"
 	"stayline/internal/sip/txn"
 )
 
@@ -116,7 +116,10 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 	}
 	for i, e := range ends {
 		if e.withCluster { // That is the other end, and stays as long.
-			left, from, to = append(left, e.left()), append(from, legs[i].from), append(to, legs[i].to)
+			left, to = append(left, e.left()), append(to, legs[i].to)
+			if !slices.ContainsFunc(ends, j.answeredInVain) {
+				from = append(from, legs[i].from)
+			}
 		}
 	}
 	over := secondLast(left) // When fewer than two ends were left.
@@ -138,6 +141,12 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 		}
 	}
 	return call, legs
+}
+
+// answeredInVain reports whether a callee gave up in a fault, without our ACK. It may have been put through in the store.
+func (j *judge) answeredInVain(e *end) bool {
+	_, troubled := j.troubleAt(e, e.left())
+	return !e.Caller && e.Cause == trace.Timeout && troubled && (e.confirmedAt == 0 || e.confirmedAt > e.left())
 }
 
 // endOf returns the answered dialog that a leg bills, if any. A transfer's target that gave up in an outage is rung again
@@ -262,16 +271,14 @@ func (j *judge) sentEarlyMedia(e *end) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(j.world.street.datagrams, func(d *datagram) bool {
-		return bytes.HasPrefix(d.data, []byte("SIP/2.0 183")) && bytes.Contains(d.data, []byte(e.SIPCallID))
-	})
+	return j.previewed[e.SIPCallID]
 }
 
 // timeToSave returns how long it may take until a sign that the caller gives at the given time is in the store.
 func (j *judge) timeToSave(e *end, at time.Duration) time.Duration {
 	w := j.world
 	slow := slices.ContainsFunc(w.holdUps, func(began time.Duration) bool { return (began - at).Abs() < lateCommit }) ||
-		slices.ContainsFunc(w.faults.blows, func(b *blow) bool { return b.from < at && at < b.to })
+		slices.ContainsFunc(w.faults.blows, func(b *blow) bool { return b.from < at+e.party.rtt+listenEvery && at < b.to })
 	if slow || j.lostCopy("ACK", e) {
 		return max(unsavedTime, 2*w.plan.farSave())
 	}
@@ -378,11 +385,17 @@ func (j *judge) losesBye(e *end, trouble span) bool {
 
 // knownUntil returns the time up to which the cluster can know that an end was in its call, which it left at the given time.
 func (j *judge) knownUntil(e *end, left time.Duration) time.Duration {
-	trouble, found := j.troubleAt(e, left)
+	trouble, found := j.troubleAt(e, left+j.timeToSave(e, left))
 	if !found {
 		return left
 	}
 	known := trouble.from
+	for _, in := range j.world.incarnations {
+		// One that was lost before the store had its heartbeat may have stopped at any time since the last.
+		if in.beatAt != 0 && in.beatAt <= trouble.from && in.stoppedBy(min(trouble.to, j.world.now-listenEvery)) && !in.stoppedBy(trouble.from-listenEvery) {
+			known = min(known, in.beatAt-callstore.HeartbeatEvery/2)
+		}
+	}
 	for a := range j.anchorsOf(e) {
 		// What an anchor heard is known if it lasted to the end. What it reported is known a moment later.
 		if known = max(known, a.servedAt-media.StopNoticed-unsavedTime); a.removed {

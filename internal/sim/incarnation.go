@@ -62,6 +62,7 @@ type incarnation struct {
 	lamps          *lamps.Service // Nil unless the plan is an office's.
 	relay          *relay
 	held           map[netip.Addr]bool
+	heldAt         map[netip.Addr]time.Duration
 	missing        map[netip.Addr]span          // When a story has an address off the interface.
 	askedAhead     map[netip.Addr]time.Duration // When it asked for each address that it was invited to draw.
 	reclaimedUntil time.Duration
@@ -72,6 +73,7 @@ type incarnation struct {
 	succession  cluster.Succession
 	loans                     // loans.go
 	readAt      time.Time     // No two messages are read at one time.
+	beatAt      time.Duration // When it sent a heartbeat that has had no answer; else 0.
 	lastSeenAt  time.Duration // When the judge last found it alive and not fenced.
 	lookups     int           // Of phones.
 	stalled     bool          // It has asked to be replaced.
@@ -215,24 +217,31 @@ func (in *incarnation) act(forCall bool, f func()) {
 	in.loop.finish(f)
 }
 
-// Expect implements holder.Service. If another server holds the address by then, its next announcement undoes this one.
+// Expect implements holder.Service.
 func (in *incarnation) Expect(ip netip.Addr) {
 	w := in.world
 	in.renewer.later(w.delay(20*time.Millisecond), func() {
 		if !in.open() || in.held[ip] || !in.node.draws(ip) || in.node.drawTime > 0 {
 			return
 		}
-		if last := w.routes[ip]; last != nil && last.held[ip] && last.open() {
-			last.renewer.later(time.Second, func() { last.announce(ip) })
-		}
-		w.routes[ip] = in
+		in.attract(ip)
 	})
+}
+
+// attract announces an address that it does not hold. If another server does, its next announcement undoes this one.
+func (in *incarnation) attract(ip netip.Addr) {
+	if last := in.world.routes[ip]; last != nil && last.held[ip] && last.open() {
+		// The pauses between them double, up to a second.
+		last.renewer.later(min(time.Second, in.world.now-last.heldAt[ip]+packetTime), func() { last.announce(ip) })
+	}
+	in.world.routes[ip] = in
 }
 
 // Hold implements holder.Service.
 func (in *incarnation) Hold(address cluster.Address) {
 	if in.view.Reachable(address.IP) {
 		in.held[address.IP] = true
+		put(&in.heldAt, address.IP, in.world.now)
 		delete(in.standingUntil, address.IP)
 		in.world.judge.extended(in)
 		in.announce(address.IP)

@@ -35,6 +35,7 @@ type judge struct {
 	// cancelled has, by Call-ID, when a server first let a CANCEL go, and decided its answer to a REFER.
 	cancelled, decided map[string]time.Duration
 	records            []records.Record
+	previewed          map[string]bool // The Call-IDs for which a server has sent 183.
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
 	outages   []span
@@ -80,7 +81,7 @@ func (j *judge) open(w *world) {
 		world: w, quiet: map[ident.Incarnation]bool{},
 		ownership: ownership{heads: map[ident.CallID]ledger.Head{}, fenced: map[ident.Incarnation]bool{}, offered: map[ident.CallID]bool{}},
 		dialogs:   map[string]*dialog{}, byes: map[string]bye{}, taken: map[string]bool{},
-		readings: map[readingKey][]reading{}, cancelled: map[string]time.Duration{}, decided: map[string]time.Duration{},
+		previewed: map[string]bool{}, readings: map[readingKey][]reading{}, cancelled: map[string]time.Duration{}, decided: map[string]time.Duration{},
 		servers: map[netip.Addr]*incarnation{}, unserved: map[netip.Addr]time.Duration{}, gaps: map[netip.Addr][]span{},
 	}
 	w.newThread().every(watchEvery, j.watch)

@@ -50,6 +50,10 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 		_, claims := command.(*ledger.Claim)
 		return saves || claims
 	})
+	beats := slices.ContainsFunc(commands, func(command any) bool { _, is := command.(*ledger.Alive); return is })
+	if beats {
+		l.beatAt = l.world.now
+	}
 	write := func() {
 		l.enqueue(l.lane(0, urgent), func() func() {
 			var result []byte
@@ -66,6 +70,9 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 			return func() {
 				if slices.ContainsFunc(commands, func(command any) bool { _, fences := command.(*ledger.Fence); return fences }) {
 					l.fenceAnsweredAt = l.loop.Now()
+				}
+				if beats {
+					l.beatAt = 0
 				}
 				done(result, nil)
 			}

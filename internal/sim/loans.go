@@ -35,7 +35,7 @@ func (in *incarnation) announceLoan(ip netip.Addr) {
 	in.renewer.later(in.node.drawTime+in.world.delay(packetTime), func() {
 		if _, standing := in.standingUntil[ip]; standing {
 			if in.open() && in.node.draws(ip) {
-				in.world.routes[ip] = in
+				in.attract(ip)
 			}
 			in.renewer.later(listenEvery, func() { in.announceLoan(ip) })
 		}

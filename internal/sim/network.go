@@ -17,6 +17,8 @@ type datagram struct {
 	// lost is also set for one that went to a fixed address which was out of service, if it is a REFER, of which nobody
 	// can then learn, or if the address was not yet home from an outage.
 	lost bool
+	// unserved says that it came while its address was between two holders.
+	unserved bool
 }
 
 // cross takes a datagram between a party and the cluster, in either direction.

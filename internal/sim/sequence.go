@@ -17,11 +17,13 @@ type dialog struct {
 
 // sending notes a message that a server lets go, whether or not it has a way to its end.
 func (j *judge) sending(packet sip.Packet) {
-	if !bytes.Contains(packet.Data, []byte(" REFER\r\n")) && !bytes.HasPrefix(packet.Data, []byte("CANCEL ")) {
+	if !bytes.Contains(packet.Data, []byte(" REFER\r\n")) && !bytes.HasPrefix(packet.Data, []byte("CANCEL ")) && !bytes.HasPrefix(packet.Data, []byte("SIP/2.0 183")) {
 		return
 	}
 	switch m, err := ua.Parse(packet.Data, packet.Flow.Local, nil); {
 	case err != nil:
+	case m.Status == 183:
+		j.previewed[m.SIPCallID] = true
 	case m.Status == 0 && m.Method == "CANCEL":
 		j.cancelled[m.SIPCallID] = cmp.Or(j.cancelled[m.SIPCallID], j.world.now)
 	case m.Status >= 200 && m.Method == "REFER":

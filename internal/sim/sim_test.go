@@ -124,6 +124,7 @@ func TestRunsRepeatExactly(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
+		"a drained holder stopped with the 200 that it kept for a lost owner":        {61052318},
 		"a drained owner stopped before it had saved a NOTIFY's 200":                 {19002214},
 		"a 491 from before a hold's ACK made the phone call back, and so resume":     {611000453},
 		"a callee's first 200 was dropped between owners":                            {24000808, 24010296, 30054375},
@@ -172,6 +173,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"a late BYE was dated by audio whose reports had ended long before":        {21012982},
+		"a crash just after a BYE took its date away":                              {61010912},
 		"the stop for a hold was taken for a pause":                                {31001276},
 		"a BYE overtook the 200 of a caller, who then stayed in the call":          {19042652},
 		"a 202 was lost with the phone's server, and the transfer made 42 s later": {778000267},

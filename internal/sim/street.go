@@ -278,7 +278,7 @@ func (p *party) Send(data []byte, to netip.AddrPort) {
 		if w.plan.Fixed && (in == nil || !in.loop.running() || !in.open() || !in.held[to.Addr()]) {
 			d.lost = d.lost || bytes.HasPrefix(data, []byte("REFER")) || w.judge.down(w.now-takeoverTime)
 		}
-		if in != nil && !in.lacks(to.Addr()) {
+		if d.unserved = in == nil || !in.held[to.Addr()]; in != nil && !in.lacks(to.Addr()) {
 			in.receive(data, sip.Flow{Local: to, Remote: p.address})
 		}
 	})

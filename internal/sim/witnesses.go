@@ -25,7 +25,7 @@ func (j *judge) answerWitnessed(e *end) bool {
 // leavingWitnessed reports whether it can know when the end left. Its BYE, or its answer to ours, tells that unless a
 // fault comes between. So does an anchor that listened until the record was written, if the end had never paused.
 func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
-	if e.holding && j.lostByes(e) > 1 { // Nothing tells the third copy from a slower timer's first, or the fourth from a later one.
+	if (e.holding || e.mutedAt != 0) && j.lostByes(e) > 1 { // Nothing tells the third copy from a slower timer's first, or the fourth from a later one.
 		return false
 	}
 	left := j.leaving(e, record)
@@ -47,10 +47,10 @@ func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
 	return false
 }
 
-// lostByes counts the copies of the end's BYE that the network has lost.
+// lostByes counts the copies of the end's BYE that the network or a move has lost.
 func (j *judge) lostByes(e *end) (n int) {
 	for _, d := range j.world.street.datagrams {
-		if d.lost && d.from == e.party && bytes.HasPrefix(d.data, []byte("BYE ")) && bytes.Contains(d.data, []byte(e.DialogID())) {
+		if (d.lost || d.unserved) && d.from == e.party && bytes.HasPrefix(d.data, []byte("BYE ")) && bytes.Contains(d.data, []byte(e.DialogID())) {
 			n++
 		}
 	}

@@ -74,7 +74,18 @@ At 410942af, 25,000 usual, 5,000 harsh and 2,500 silent seeds from 31020000 had 
 | Queue 272, a needless doubt | A restarted server's only target ignored OPTIONS. The server asked its carriers only once it was in doubt. | It asks them at the first silence. Waiting for more probes would have hidden short cuts. |
 | 31041749, a doubt | Both servers were drained at once, so one stopped with its addresses, which nobody served for 0.7 s. That lost a callee's 200. | The judge was wrong: it knew only of addresses that were released. |
 | Queue race 744, 1.3 s short | A site was lost 0.45 s after a caller's ACK, which had come just after a save of 0.48 s began. | The judge was wrong: its time for a save ignored the distance between sites. |
-| 31034736, a doubt | A move of 0.4 s lost a BYE's first copy, and the network its third. | None. It had stopped failing, since it plays differently. |
+| 31034736, a doubt | A move of 0.4 s lost a BYE's first copy, and the network its third. | The judge was wrong: it counted only the network's losses, and only for an end that holds. Answered 61010285 showed it again. |
+
+Fresh seeds from 61010000 then found these.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 61052318, 1.5 s short **without a doubt** | A holder kept a callee's 200 for a lost owner, and was drained before there was an heir. The third copy passed for the first. | A datagram counts as late if its address changed hands while its call had no owner. That covers a BYE too. |
+| Harsh 61010912, 2.7 s short | An anchor's holder came through an outage, and crashed 3 s later. The outage was taken for the moment at which it lost the anchor. | Not if it reported afterwards, and a move followed. |
+| 61037342, 1.1 s short | A server was lost while the store held its heartbeat up. | The judge allows for that. Dating the loss by the call's last save could have made bills too long. |
+| 61049858, 1.4 s short | An election began between a caller's ACK and its save, and the owner crashed. | The judge had looked only for one that began before the ACK. |
+| Harsh 61040473, 20 s short | An owner was lost with the ACK of a caller that had early media, and an outage followed. | The judge had allowed for that only on UDP. |
+| Queue 61010248, 31 s short | An agent answered as the store was lost, and gave up. The call ends with that leg. | The judge had taken the caller to be in the queue still. |
 
 Room seed 20 later showed the first row's cause again. A caller's ACK waited out the saves of a timer and of the transaction that this began, the site was lost, and the bill was 1.4 s short.
 Every step runs the timers, so a timer's own step is now left out when a message is next.

@@ -61,8 +61,13 @@ func (a *audio) lostByHolder() bool { return a.unheardAt.After(a.latest.at) }
 
 // outdates reports whether a stop that followed the latest hearing may have gone unreported for the lapse.
 func (a *audio) outdates(l lapse) bool {
-	byOldHolder := (l.kind == moved || a.lostByHolder()) && a.latest.first.Before(l.From) && a.latest.at.Sub(l.To) < closeEnough
+	byOldHolder := (l.kind == moved || a.lostByHolder() && !a.outlived(l)) && a.latest.first.Before(l.From) && a.latest.at.Sub(l.To) < closeEnough
 	return byOldHolder || l.To.Sub(a.latest.last) >= closeEnough
+}
+
+// outlived reports whether the holder of the latest hearing came back from the lapse, and lost the anchor only in a later one.
+func (a *audio) outlived(l lapse) bool {
+	return a.latest.since.After(l.From) && slices.ContainsFunc(a.lapses, func(later lapse) bool { return later.kind == moved && later.From.After(l.To) })
 }
 
 // flowing reports whether the anchor has reported audio, and would have reported a stop.

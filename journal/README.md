@@ -135,6 +135,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [changing-the-secret](changing-the-secret.md): Changing the secret without dropping a call.
 - [what-counts-as-working](what-counts-as-working.md): What the web page may show as working.
 - [office-page](office-page.md): How the page's forms are made, and how two people's edits meet.
+- [wallboard](wallboard.md): Today's counts for each queue, on a page that never passes old figures off as live.
 - [lists-at-size](lists-at-size.md): Lists and exports with 600,000 phones.
 
 ## Speed and size
@@ -168,6 +169,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [lab-on-one-machine](lab-on-one-machine.md): Fitting 8,000 calls and twelve servers on one machine.
 - [lab-audio-path](lab-audio-path.md): Making the lab's audio cheap.
 - [lab-evidence](lab-evidence.md): What the lab's judge takes as evidence.
+- [a-host-that-stalls](a-host-that-stalls.md): How late the lab may run on a host that stalls.
 - [stricter-judge](stricter-judge.md): Five ways in which the lab passed bad runs.
 - [random-faults](random-faults.md): Two hundred faults in a row.
 - [merged-lab-runs](merged-lab-runs.md): What the lab found when new parts first ran together.

@@ -43,10 +43,11 @@ func TestSeedsThatOnceGaveANeedlessDoubt(t *testing.T) {
 
 func TestSeedsThatWereOnceMisjudged(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
-		"a drained server stopped with addresses that nobody could take":   {31041749},
-		"a server was lost while the store held its heartbeat up":          {61037342},
-		"an election began between a caller's ACK and its save":            {61049858},
-		"a standby announced an address as it thawed, and was then fenced": {61022101},
+		"a drained server stopped with addresses that nobody could take":     {31041749},
+		"a server was lost while the store held its heartbeat up":            {61037342},
+		"an election began between a caller's ACK and its save":              {61049858},
+		"a frozen member held up the save of a BYE until its owner was lost": {61102169},
+		"a standby announced an address as it thawed, and was then fenced":   {61022101},
 	})
 	replaySeeds(t, DrawHarsh, map[string][]uint64{"a caller had its early media's 183 on a connection": {61040473}})
 	replaySeeds(t, DrawAnswered, map[string][]uint64{"the network and a move each lost a copy of a muted end's BYE": {61010285}})

@@ -115,10 +115,11 @@ type world struct {
 	// changed is the provisioning once a phone has changed it.
 	changed *directory.Snapshot
 
-	foreseen string          // The part of an error's text that a story causes servers to log.
-	holdUps  []time.Duration // When a write or a message between servers began to be slow.
-	digest   hash.Hash64
-	outcome  Outcome
+	foreseen  string // The part of an error's text that a story causes servers to log.
+	elections []span
+	holdUps   []time.Duration // When a write or a message between servers began to be slow.
+	digest    hash.Hash64
+	outcome   Outcome
 }
 
 // Run plays a plan, and describes what happens to trace unless that is nil.

@@ -174,6 +174,7 @@ func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"a late BYE was dated by audio whose reports had ended long before":        {21012982},
 		"a crash just after a BYE took its date away":                              {61010912},
+		"an address went home just as a re-INVITE's last copy but one came":        {61060049},
 		"the stop for a hold was taken for a pause":                                {31001276},
 		"a BYE overtook the 200 of a caller, who then stayed in the call":          {19042652},
 		"a 202 was lost with the phone's server, and the transfer made 42 s later": {778000267},

@@ -73,6 +73,7 @@ func (r *replicas) elect() {
 	if r.world.mishap(0.5) {
 		r.ledgerStalled = r.stalled + r.world.between(0, 300*time.Millisecond)
 	}
+	r.world.elections = append(r.world.elections, span{r.world.now, max(r.stalled, r.ledgerStalled)})
 }
 
 // when calls f once the store serves the client. A client that has died meanwhile has stopped retrying.

@@ -30,6 +30,11 @@ func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
 	}
 	left := j.leaving(e, record)
 	around := span{min(left.from, record.EndedAt.Sub(epoch)), left.to + unsavedTime}
+	for _, election := range j.world.elections { // The save waits for one too.
+		if left.from <= election.from && election.from <= left.to+j.timeToSave(e, left.to) {
+			around.to = max(around.to, election.to+lateCommit)
+		}
+	}
 	if (e.sentBye() || e.Cause == trace.RemoteBye) && !j.disturbedIn(e, around) {
 		return true
 	}

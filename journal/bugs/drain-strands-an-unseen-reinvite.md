@@ -11,3 +11,5 @@
 **Test.** `TestDrainOfAFixedAddressDoesNotStrandAnEndsUnseenReinvite`.
 
 **Cost.** Such a drain can take 2 s longer.
+
+**On floating addresses too.** In harsh seed 61060049 an address went home in the very millisecond of such a copy, and the answer to the last one was lost. For 32 s after an outage, a move now waits for a 491's end on UDP as well.

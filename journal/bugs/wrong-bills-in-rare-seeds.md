@@ -84,6 +84,7 @@ Fresh seeds from 61010000 then found these.
 | Harsh 61010912, 2.7 s short | An anchor's holder came through an outage, and crashed 3 s later. The outage was taken for the moment at which it lost the anchor. | Not if it reported afterwards, and a move followed. |
 | 61037342, 1.1 s short | A server was lost while the store held its heartbeat up. | The judge allows for that. Dating the loss by the call's last save could have made bills too long. |
 | 61049858, 1.4 s short | An election began between a caller's ACK and its save, and the owner crashed. | The judge had looked only for one that began before the ACK. |
+| 61102169, a doubt | A slow write and an election held a BYE's save up for 1.1 s, and the owner crashed. | The judge had allowed for the write alone. |
 | Harsh 61040473, 20 s short | An owner was lost with the ACK of a caller that had early media, and an outage followed. | The judge had allowed for that only on UDP. |
 | Queue 61010248, 31 s short | An agent answered as the store was lost, and gave up. The call ends with that leg. | The judge had taken the caller to be in the queue still. |
 

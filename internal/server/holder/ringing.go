@@ -41,8 +41,16 @@ func (m *Mover) NoteInvite(id ident.CallID, flow sip.Flow, open bool) {
 // NoteReceived is called for each message of a call from an end.
 func (m *Mover) NoteReceived(id ident.CallID, flow sip.Flow, message sipgo.Message) {
 	if response, ok := message.(*sipgo.Response); ok && !response.IsProvisional() && response.CSeq().MethodName == sipgo.INVITE {
-		m.NoteInvite(id, flow, response.StatusCode == sipgo.StatusRequestPending) // Then the end's own is open.
+		open := response.StatusCode == sipgo.StatusRequestPending // Then the end's own is.
+		if m.NoteInvite(id, flow, open); open && m.mayHaveBackedOff(flow.Local.Addr()) {
+			m.invites[connectedCall{id, flow}] = m.Now()
+		}
 	}
+}
+
+// mayHaveBackedOff reports whether an end's INVITE may be so old that it cannot spare the copy which a move can lose.
+func (m *Mover) mayHaveBackedOff(ip netip.Addr) bool {
+	return m.Now().Sub(txn.Latest(m.addresses.MissedUntil(ip), m.addresses.AbsentUntil())) < txn.Timeout
 }
 
 // Lull reports whether a held address should move now. A busy address is never free of INVITEs, so the longer

@@ -13,6 +13,13 @@ Each end said a tone of its own, and the check was which tone the other heard.
 | A certificate that the SDP had not named was counted as a completed handshake, and nothing was logged. No audio passed. | It was checked only when the keys were reported. | It is counted and logged as a failure. |
 | Until the keys were saved, each datagram of 25 bytes from a checked address drew the whole greeting. This was shown only in a unit test. | There was no limit. | A holder repeats it 32 times. |
 
+## Re-INVITEs that cross by chance
+
+JsSIP's dialog answers 491 and then passes the request on all the same, which rolls back the browser's own offer. By its source, no answer of ours helps: a 200 no longer fits, a refusal ends the call, and after a 491 it repeats the old offer without making it again.
+A `reinvite` handler in the page that rejects such an offer cures it, so the example in the reference has one. `TestBrowserWhoseHoldCrossesTheHeirsReinvite` forces the crossing, and loses the call without that handler.
+
+Asking a browser by UPDATE without SDP would spare pages without the handler in most takeovers. It was not built: transfers and fixed addresses need the re-INVITE anyway, and it also mends a session that the lost owner had changed without a save.
+
 ## What held
 
 - In reading: CertificateVerify and Finished cover the right transcripts, and no key leaves before the fingerprint is checked. The server's random and ECDH key differ for each secret and ClientHello, and the secret comes from ChaCha8.
@@ -28,7 +35,6 @@ Each end said a tone of its own, and the check was which tone the other heard.
 
 One lead could leak: traces showed a mobile's `pn-prid`. They now hide it. Those below have not been tried. The first can end a call, and the rest lose no data and give no wrong answer.
 
-- JsSIP still hangs up if the two re-INVITEs cross by chance, as around a transfer. Asking a browser by UPDATE without SDP would avoid that in takeovers.
 - The parser drops a browser's `red`, so `ClearOf` does not see its number. Firefox's and Safari's rules for numbers were not tried.
 - A browser's DTLS `close_notify` is ignored. It could clear the peer of a closed tab at once.
 - Repeated flights keep their records' sequence numbers, where RFC 6347 §4.2.4 has new ones. A client that got a record but threw its message away would take the copy for a replay.

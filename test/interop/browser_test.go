@@ -194,6 +194,22 @@ func TestBrowserHoldsACarrierThatCalledIt(t *testing.T) {
 	})
 }
 
+func TestBrowserWhoseHoldCrossesTheHeirsReinvite(t *testing.T) {
+	withEachBrowser(t, config.ModeARP, func(s *site, m *model) {
+		ann, bob := s.newPhone(m, setup{server: 0}), s.newPhone(baresip, setup{server: 1})
+		ann.call(bob)
+		ann.say("cross")
+		ann.expect("> cross")
+		s.strikeHolder(ann, lose)
+		ann.expect("call is held")
+		bob.hearsMusic()
+		ann.say("resume")
+		ann.talksWith(bob)
+		ann.hangUpOn(bob)
+		s.recorded(1)
+	})
+}
+
 func TestBrowserInTransfers(t *testing.T) {
 	for name, how := range map[string]func(*model) transfer{
 		"blind_of_carrier": func(m *model) transfer { return transfer{m, nil, baresip, false} },

@@ -32,7 +32,17 @@ Our first idea was one early try. But then a blip at the good site sends the cal
 A try of a dead uplink cost 3.7 s: 1 s for the address to arrive, and 15 probes 100 ms apart. A server that was cut off now waits 0.4 s and sends four at a time. In `sites-uplink`, which has one such try, the worst silence was 1,688, 1,090 and 1,410 ms. With the uplinks failing in turn it was 3,864 and 2,140. A try that moves no call would need an address without phones,
 or probes from the machine's own address, which carriers may block. Neither was built.
 
-## Not mended
+## A subnet for each site
 
-Two sites with a subnet each stay silent across a cut, unless a third site has a server for the audio to go round by. Fencing one would lose its calls behind NAT, and not only those that cross.
-Carrying audio and signalling through the tie-breaker would mend it, but a member has no relay.
+Such sites cannot take each other's addresses, so fencing one would lose all its calls behind NAT, and not only those that cross. But calls across the cut were then silent until their callers gave up.
+Both sites still reach the tie-breaker, so that now passes their traffic on. It has no relay and needs none: it forwards sealed bundles of audio as they are, and the bytes of the servers' TLS connections.
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| Which member? | Every one that runs no server gets a copy. Only the tie-breaker can deliver it, and the receiver's check for replays drops any second. | A view does not say where a member is. Probing through each would need echoes that come back the same way. |
+| How much? | 50 Mbit/s, shared equally among the servers | Without a limit, the audio could fill a small machine's line. Both sites' leases would then lapse, and a partial outage become a whole one. The figure is a guess at what any data centre gives. |
+| For other layouts too? | No | It would end their silence about 200 ms sooner, but load the tie-breaker just when the fence needs it. Not measured. |
+| When does signalling go round? | When a direct dial has failed, which is about 2.5 s into the cut. The direct way is tried again every 5 s. | Going round at the first silent probe would break a connection for every stall. |
+
+In the first run of `sites-subnets-cut`, with a cut of 25 s, the worst silence was 396 ms, nobody was fenced, and all 500 phones that were tried rang. The slowest new call took 2.7 s to ring.
+The limit was not reached in any run, and the simulation has no model of this way.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 )
 
@@ -71,6 +72,13 @@ func (s Server) OnSegment(ip netip.Addr) bool {
 	return len(s.Segments) == 0 || slices.ContainsFunc(s.Segments, func(segment netip.Prefix) bool { return segment.Contains(ip) })
 }
 
+// Apart reports whether two servers have no subnet in common, so that neither can draw the other's addresses.
+func (s Server) Apart(other Server) bool {
+	return len(s.Segments) > 0 && len(other.Segments) > 0 && !slices.ContainsFunc(s.Segments, func(segment netip.Prefix) bool {
+		return slices.ContainsFunc(other.Segments, segment.Overlaps)
+	})
+}
+
 // LeaderRank says how well a member at the place suits to lead the store; the lowest is the best. One that is far from
 // all work, as a tie-breaker is, adds a round trip to every write. But it still reaches both sides of a cut, and
 // outlasts a site that has been drained.
@@ -87,4 +95,21 @@ func (v *View) LeaderRank(place Place) int {
 		return alone
 	}
 	return amongIdle
+}
+
+// Transits returns the members that may carry the traffic between two servers while their sites are cut apart. That is
+// only for servers on different subnets, since others take each other's addresses over. A view does not say where a
+// member is, so these are all that run no server.
+func (v *View) Transits(from, to ident.Incarnation) (members []ident.Endpoint) {
+	a, b := v.Servers[from], v.Servers[to]
+	if v.Level < level.Two || a.Place.Site == b.Place.Site || !a.Apart(b) {
+		return nil
+	}
+	servers := v.SortedServers()
+	for _, member := range v.Members.List {
+		if !slices.ContainsFunc(servers, func(s Server) bool { return s.Name == member.Name }) {
+			members = append(members, member.Endpoint)
+		}
+	}
+	return members
 }

@@ -22,8 +22,10 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/address"
 	"stayline/internal/cluster/agree"
+	peerlink "stayline/internal/cluster/peer/link"
 	"stayline/internal/cluster/warden"
 	"stayline/internal/ledger"
+	medialink "stayline/internal/media/link"
 	"stayline/internal/operation/admin"
 	"stayline/internal/operation/capture"
 	"stayline/internal/provision"
@@ -205,8 +207,8 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		group.Go(func() error { return n.relight(ctx) })
 		return n.serve(ctx)
 	}
-	<-ctx.Done()
-	return nil
+	group.Go(func() error { return peerlink.PassOn(ctx, n.cfg.Endpoint, n.store.TLS(), n.view.Load) })
+	return medialink.PassOn(ctx, n.cfg.Endpoint, n.secret, n.view.Load)
 }
 
 // keepTime returns once the node has asked the members for the time, which must come before its first call.

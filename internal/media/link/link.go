@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
@@ -30,6 +31,7 @@ type Link struct {
 	cipher  cipher.AEAD
 	in, out []int
 	senders atomic.Uint32
+	transit *rate.Limiter
 
 	mu      sync.Mutex
 	origins map[ident.Incarnation]*origin // Only those that have proved themselves.
@@ -41,6 +43,7 @@ func Open(self Peer, lanes int, secret keys.Secret, mark func(fd uintptr) error)
 		return nil, fmt.Errorf("audio link on %s: the endpoint must be an IPv4 address", self.Port)
 	}
 	l := &Link{self: self.Incarnation, secret: secret, cipher: cipherOf(secret, self.Incarnation), origins: map[ident.Incarnation]*origin{}}
+	l.transit = rate.NewLimiter(transitRate, transitBurst)
 	open := func(sockets *[]int, at netip.AddrPort, options ...engine.Option) error {
 		fd, err := engine.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0, mark, options...)
 		if err != nil {

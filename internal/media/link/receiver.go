@@ -24,6 +24,7 @@ var (
 	misaddressed = Refused.WithLabelValues("other_incarnation")
 	replayed     = Refused.WithLabelValues("replayed")
 	fencedSender = Refused.WithLabelValues("fenced")
+	overTransit  = Refused.WithLabelValues("transit_full")
 )
 
 // windowSize is how many bundles may overtake one.

@@ -3,7 +3,9 @@ package link
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/media/engine"
@@ -25,14 +27,21 @@ type Sender struct {
 	// The nonce. It starts at random, because a cluster restored from a backup may repeat an incarnation's number.
 	stream  uint32
 	counter uint64
-	open    map[ident.Incarnation]*train
+	open    map[way]*train
 	spare   []*train
+}
+
+// way is what bundles share that can travel together.
+type way struct {
+	to  ident.Incarnation
+	via *Transit // Nil for the direct way.
 }
 
 // train is the bundles for one server, end to end. All but the last are sealed, and padded to bundleSize.
 // An entry that is too long for that has a train and a longer bundle to itself.
 type train struct {
 	to     Peer
+	via    *Transit
 	last   int // Where the last begins.
 	buffer []byte
 }
@@ -42,24 +51,27 @@ func (l *Link) NewSender(allowed func() bool) *Sender {
 	number := l.senders.Add(1)
 	return &Sender{
 		link: l, fd: l.out[int(number)%len(l.out)], allowed: allowed,
-		stream: rand.Uint32()<<8 | number, counter: rand.Uint64() >> 1, open: map[ident.Incarnation]*train{},
+		stream: rand.Uint32()<<8 | number, counter: rand.Uint64() >> 1, open: map[way]*train{},
 	}
 }
 
 // Send copies the entry into the peer's train, which leaves when it is full or at Flush.
-func (s *Sender) Send(to Peer, e *Entry) {
+func (s *Sender) Send(to Peer, e *Entry) { s.SendVia(to, nil, e) }
+
+// SendVia is Send by way of members, unless via is nil.
+func (s *Sender) SendVia(to Peer, via *Transit, e *Entry) {
 	if e.size() > entryHeaderSize+MaxPacket {
 		engine.Oversize.Inc()
 		return
 	}
-	t := s.open[to.Incarnation]
+	t := s.open[way{to.Incarnation, via}]
 	if t == nil {
 		if last := len(s.spare) - 1; last >= 0 {
 			t, s.spare = s.spare[last], s.spare[:last]
 		} else {
 			t = new(train)
 		}
-		t.to, s.open[to.Incarnation] = to, t
+		t.to, t.via, s.open[way{to.Incarnation, via}] = to, via, t
 		t.begin(0)
 	}
 	switch end, needed := t.last+bundleSize, e.size()+tagSize; {
@@ -106,17 +118,29 @@ func (s *Sender) seal(t *train) {
 }
 
 func (s *Sender) send(t *train) {
-	s.seal(t)
+	switch s.seal(t); {
+	case t.via == nil:
+		s.sendTo(t.to.Port, t)
+	case s.link.transit.AllowN(time.Now(), len(t.buffer)):
+		for _, port := range t.via.ports {
+			s.sendTo(port, t)
+		}
+	default:
+		overTransit.Inc()
+	}
+}
+
+func (s *Sender) sendTo(port netip.AddrPort, t *train) {
 	size := bundleSize
 	if t.last == 0 {
 		size = len(t.buffer)
-	} else if s.allowed() && engine.SendSegments(s.fd, t.buffer, size, t.to.Port) {
+	} else if s.allowed() && engine.SendSegments(s.fd, t.buffer, size, port) {
 		return
 	}
 	// The kernel refuses a train whose bundles it would have to fragment, as in a tunnel.
 	for bundle := range slices.Chunk(t.buffer, size) {
 		if s.allowed() {
-			engine.SendTo(s.fd, bundle, t.to.Port)
+			engine.SendTo(s.fd, bundle, port)
 		} else {
 			engine.Withheld.Inc()
 		}

@@ -78,7 +78,7 @@ func (w *worker) passOn(e *link.Entry, place *place) (settled bool) {
 	if place.holder.Incarnation == 0 || place.epoch <= e.ToEpoch {
 		return false
 	}
-	if place.released == 0 && w.goRound(e, place.holder) {
+	if place.released == 0 && w.goRound(e, place) {
 		return true
 	}
 	e.ToEpoch = place.epoch

@@ -62,6 +62,7 @@ func findCulprit(view *cluster.View) verdict {
 			}
 		}
 	}
+	links = withoutCutSubnets(view, held, links)
 	if split := findSplit(view, held, links); split.culprits != nil {
 		return split
 	}

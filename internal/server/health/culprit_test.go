@@ -132,3 +132,26 @@ func TestOneOfTwoGroupsIsReplacedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Two servers may always go for dead links, and may be all that a site has.
+func TestNoSmallSiteIsReplacedWhoseAddressesCannotFollow(t *testing.T) {
+	for _, servers := range []ident.Incarnation{2, 3, 4} {
+		view := parttest.View(servers)
+		for inc := range view.Servers {
+			subnet := netip.MustParsePrefix([]string{"192.0.2.0/24", "198.51.100.0/24"}[inc%2])
+			edited(inc, func(s *cluster.Server) { s.Segments = []netip.Prefix{subnet} })(view)
+			for other := range view.Servers {
+				if other%2 != inc%2 {
+					sees(inc, cluster.NoAudio, other)(view)
+				}
+			}
+		}
+		view.Addresses = map[netip.Addr]cluster.Address{}
+		for inc, server := range view.Servers {
+			view.Addresses[server.Segments[0].Addr()] = cluster.Address{IP: server.Segments[0].Addr(), Holder: inc}
+		}
+		if got := findCulprit(view); got.culprits != nil {
+			t.Errorf("of %d servers, %v are replaced", servers, got.culprits)
+		}
+	}
+}

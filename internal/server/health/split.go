@@ -31,6 +31,36 @@ func findSplit(view *cluster.View, held map[ident.Incarnation]int, links []badLi
 	return verdict{a, b[0], len(a)+len(b) == len(held) && b.hearNone(view, a)}
 }
 
+// withoutCutSubnets leaves out the links between two subnets of which all are bad. Only replacing all the servers of one
+// would mend them, and its phones would then lose every call.
+func withoutCutSubnets(view *cluster.View, held map[ident.Incarnation]int, links []badLink) []badLink {
+	bad := map[[2]ident.Incarnation]bool{}
+	for _, l := range links {
+		if l.Fault != cluster.PeerStarved && view.Servers[l.from].Apart(view.Servers[l.Peer]) {
+			bad[[...]ident.Incarnation{l.from, l.Peer}], bad[[...]ident.Incarnation{l.Peer, l.from}] = true, true
+		}
+	}
+	if len(bad) == 0 {
+		return links
+	}
+	// A subnet goes by its oldest working server.
+	workers, subnet := slices.Sorted(maps.Keys(held)), map[ident.Incarnation]int{}
+	for _, inc := range workers {
+		subnet[inc] = slices.IndexFunc(workers, func(other ident.Incarnation) bool { return !view.Servers[inc].Apart(view.Servers[other]) })
+	}
+	linked := map[[2]int]bool{}
+	for _, a := range workers {
+		for _, b := range workers {
+			if !bad[[...]ident.Incarnation{a, b}] {
+				linked[[...]int{subnet[a], subnet[b]}] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(links, func(l badLink) bool {
+		return l.Fault != cluster.PeerStarved && !linked[[...]int{subnet[l.from], subnet[l.Peer]}]
+	})
+}
+
 // severedSites returns the other sites of which every working server is silent, while none in the server's own is. One
 // silent server may only have stalled, but a whole site's do not stall together and keep their leases.
 func severedSites(view *cluster.View, self ident.Incarnation, workers map[ident.Incarnation]int, silent func(ident.Incarnation) bool) map[string]bool {

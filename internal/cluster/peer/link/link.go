@@ -7,26 +7,21 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/priority"
-	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/peer"
@@ -78,25 +73,25 @@ type Link struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	servers atomic.Int64
+	view    atomic.Pointer[cluster.View]
 
 	mu      sync.Mutex
 	peers   map[ident.Incarnation]*outbox
-	greeted map[ident.Incarnation]bool // Who has connected to this server.
+	greeted map[ident.Incarnation]net.Conn // The last connection of each that has made one to this server.
 }
 
 // Start listens on the server's PeerLink port.
 func Start(ctx context.Context, cfg Config) (*Link, error) {
-	l := &Link{cfg: cfg, peers: map[ident.Incarnation]*outbox{}, greeted: map[ident.Incarnation]bool{}}
+	l := &Link{cfg: cfg, peers: map[ident.Incarnation]*outbox{}, greeted: map[ident.Incarnation]net.Conn{}}
 	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", cfg.Self.Endpoint.For(ident.PeerLink).String())
 	if err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
-	context.AfterFunc(l.ctx, func() { listener.Close() })
 	l.workers.Go(func() {
-		defer listener.Close()
-		l.accept(listener)
+		accept(l.ctx, listener, func(conn net.Conn) {
+			cfg.Log.Debug("a server's connection ended", "from", conn.RemoteAddr(), "error", l.receive(tls.Server(conn, cfg.TLS)))
+		})
 	})
 	return l, nil
 }
@@ -109,7 +104,7 @@ func (l *Link) Close() {
 
 // SetView dials the live servers and hangs up on the fenced.
 func (l *Link) SetView(view *cluster.View) {
-	l.servers.Store(int64(len(view.Servers)))
+	l.view.Store(view)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for inc, out := range l.peers {
@@ -136,7 +131,7 @@ func (l *Link) Unconnected() (servers []ident.Incarnation) {
 	defer l.mu.Unlock()
 	for inc, out := range l.peers {
 		since := out.downSince.Load()
-		if since != nil && time.Since(*since) > unconnectedAfter || !l.greeted[inc] && time.Since(out.made) > unconnectedAfter {
+		if since != nil && time.Since(*since) > unconnectedAfter || l.greeted[inc] == nil && time.Since(out.made) > unconnectedAfter {
 			servers = append(servers, inc)
 		}
 	}
@@ -153,17 +148,22 @@ func (l *Link) Send(to ident.Incarnation, message peer.Message) {
 	}
 }
 
-func (l *Link) accept(listener net.Listener) {
-	for l.ctx.Err() == nil {
+// accept serves each connection until ctx ends, and then closes the listener.
+func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
+	var served sync.WaitGroup
+	defer served.Wait()
+	defer listener.Close()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
-			clock.Pause(l.ctx, redial)
+			clock.Pause(ctx, redial)
 			continue
 		}
-		l.workers.Go(func() {
+		served.Go(func() {
 			defer conn.Close()
-			defer context.AfterFunc(l.ctx, func() { conn.Close() })()
-			l.cfg.Log.Debug("a server's connection ended", "from", conn.RemoteAddr(), "error", l.receive(tls.Server(conn, l.cfg.TLS)))
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			serve(conn)
 		})
 	}
 }
@@ -183,7 +183,10 @@ func (l *Link) receive(conn net.Conn) error {
 	}
 	_ = conn.SetDeadline(time.Time{})
 	l.mu.Lock()
-	l.greeted[greeting.From] = true
+	if last := l.greeted[greeting.From]; last != nil { // A member may still hold older messages for it.
+		socketOf(last).Close()
+	}
+	l.greeted[greeting.From] = conn
 	l.mu.Unlock()
 	for {
 		message, err := readFrame[peer.Message](reader)
@@ -264,37 +267,37 @@ func (o *outbox) run(ctx context.Context) {
 	}
 }
 
+func (o *outbox) connect(ctx context.Context, to ident.Endpoint) (*tls.Conn, error) {
+	cfg := o.link.cfg
+	dialer := tls.Dialer{Config: cfg.TLS, NetDialer: dialerAt(cfg.Self.Endpoint.Addr(), cfg.Gate.Mark)}
+	dialled, err := dialer.DialContext(ctx, "tcp4", to.For(ident.PeerLink).String())
+	conn, _ := dialled.(*tls.Conn)
+	return conn, err
+}
+
 func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
 	cfg := o.link.cfg
-	ctx, cancel := context.WithTimeout(ctx, dialTime)
-	defer cancel()
-	dialer := tls.Dialer{Config: cfg.TLS, NetDialer: &net.Dialer{
-		LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(cfg.Self.Endpoint.Addr(), 0)),
-		Control: func(network, address string, raw syscall.RawConn) error {
-			return errors.Join(rawconn.RepeatSoon(network, address, raw), rawconn.Control(raw, func(fd int) error {
-				return errors.Join(cfg.Gate.Mark(uintptr(fd)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTime.Milliseconds())))
-			}))
-		},
-	}}
-	dialled, err := dialer.DialContext(ctx, "tcp4", o.to.Endpoint.For(ident.PeerLink).String())
+	conn, err := o.connect(ctx, o.to.Endpoint)
+	if members := o.link.view.Load().Transits(cfg.Self.Incarnation, o.to.Incarnation); err != nil && len(members) > 0 {
+		conn, err = o.dialAround(ctx, members)
+	}
 	if err != nil {
 		return nil, err
 	}
-	conn := dialled.(*tls.Conn) //nolint:errcheck // Documented by tls.Dialer.
 	_ = conn.SetDeadline(time.Now().Add(dialTime))
 	if _, err = conn.Write(appendFrame(nil, hello{From: cfg.Self.Incarnation, To: o.to.Incarnation})); err == nil {
 		_, err = readFrame[hello](conn)
 	}
 	if err != nil {
-		conn.NetConn().Close()
+		socketOf(conn).Close()
 		return nil, err
 	}
 	return conn, conn.SetDeadline(time.Time{})
 }
 
 func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
-	socket := conn.NetConn().(*net.TCPConn) //nolint:errcheck // Dialled as tcp4.
-	_ = socket.SetLinger(0)                 // The kernel must not go on sending for a closed incarnation.
+	socket := socketOf(conn)
+	_ = socket.SetLinger(0) // The kernel must not go on sending for a closed incarnation.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -302,7 +305,14 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 		_, err := conn.Read(make([]byte, 1))
 		cancel(err)
 	})
-	untilPing := func() time.Duration { return clock.UntilBeat(peer.PingEvery(int(o.link.servers.Load()))) }
+	if conn.NetConn() != socket {
+		o.link.workers.Go(func() {
+			if o.awaitDirect(ctx) {
+				cancel(errDirect)
+			}
+		})
+	}
+	untilPing := func() time.Duration { return clock.UntilBeat(peer.PingEvery(len(o.link.view.Load().Servers))) }
 	pings := time.NewTimer(untilPing())
 	defer pings.Stop()
 	var (

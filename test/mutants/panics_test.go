@@ -40,7 +40,7 @@ func TestPlantedPanicsInARealCluster(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "stayline")
 	succeed(t, exec.CommandContext(t.Context(), "go", "build", "-overlay="+planted, "-o", binary, "stayline/cmd/stayline"))
 	script := exec.CommandContext(t.Context(), "python3", "planted.py")
-	script.Env = append(os.Environ(), "STAYLINE="+binary, "PYTHONPATH=../repro")
+	script.Env = append(os.Environ(), "STAYLINE="+binary, "PYTHONPATH=../repro", "TMPDIR=/dev/shm")
 	succeed(t, script)
 }
 

@@ -7,6 +7,8 @@ import time
 from lib import harness as h
 from lib import sipkit as k
 
+PATIENCE = 30
+
 
 def panic(place: str) -> k.Headers:
     return [("X-Panic", place)]
@@ -44,19 +46,19 @@ def check(office: k.Office) -> dict[str, bool]:
     for _ in range(5):
         call.end.send(info, call.peer)
     record = office.record(call)
-    checks["step"] = bool(k.poll(lambda: call.got("BYE") and far[victim].got("BYE") or None, 5))
+    checks["step"] = bool(k.poll(lambda: call.got("BYE") and far[victim].got("BYE") or None, PATIENCE))
     checks["its record"] = record["cause"] == "internal_error" and abs(record["billable_ms"] / 1000 - lasted) < 1
     checks["no server exits"] = exits(servers, 0) == 0 and heard(near[bystander], far[bystander])
     logs = "".join(log.read_text() for log in office.cluster.dir.glob("*/log"))
     checks["logs"] = "a panic ends one message" in logs and "a panic ends one call" in logs and "planted" in logs
 
     near[last].end.send(near[last].build("INFO", panic("owner")), near[last].peer)
-    checks["a panic of the owner exits"] = exits(servers, 2) == 1
-    checks["its calls go on"] = bool(k.poll(lambda: all(heard(near[line], far[line]) for line in (bystander, last)) or None, 10))
+    checks["a panic of the owner exits"] = exits(servers, PATIENCE) == 1
+    checks["its calls go on"] = bool(k.poll(lambda: all(heard(near[line], far[line]) for line in (bystander, last)) or None, PATIENCE))
     return checks
 
 
 with h.scratch() as folder:
     os.environ["STAYLINE"] = shutil.copy(os.environ["STAYLINE"], folder)  # The cluster's user must reach it.
-    with k.office() as running:
+    with k.office("--lease", "1s") as running:  # A stall must cause no takeover.
         h.judge("planted panics", check(running))

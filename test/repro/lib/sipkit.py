@@ -547,13 +547,13 @@ class Office:
 
 
 @contextlib.contextmanager
-def office() -> Iterator[Office]:
+def office(*flags: str) -> Iterator[Office]:
     """A cluster in a network namespace of this process's own, as under `unshare -n`."""
     os.environ["STAYLINE"] = h.product()  # A build may need the network.
     if ctypes.CDLL(None).unshare(CLONE_NEWNET):
         h.fall_short("cannot make a network namespace: run as root")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    with h.cluster() as cluster:
+    with h.cluster(*flags) as cluster:
         try:
             yield Office(cluster)
         except Failed as failure:

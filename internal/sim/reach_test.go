@@ -127,3 +127,20 @@ func TestServerWhoseFewEndsFallSilentIsDrainedAndNotFenced(t *testing.T) {
 		s.hangUp(bob, alice)
 	})
 }
+
+// The anchor reports the stop before its server knows of the cut. With so few ends that server is drained, and not fenced.
+func TestEndsThatLeaveWhileTheirServerIsCutOffAndDrainedAreBilledWithADoubt(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{1200 * time.Millisecond, 1400 * time.Millisecond}, func(s *stage, after time.Duration) {
+		caller, callee := s.call(s.alice, outside, s.carrier)
+		s.pause(3 * time.Second)
+		cut := []*node{s.nodeOf(caller)}
+		s.world.faults.unheard, s.world.faults.unhearing = cut, cut
+		s.world.faults.noteBlow(span{s.world.now, s.world.now + after + 5*time.Second}, cut...)
+		s.pause(after)
+		caller.Drop(trace.HungUp)
+		callee.Drop(trace.HungUp)
+		s.pause(5 * time.Second)
+		s.world.faults.unheard, s.world.faults.unhearing = nil, nil
+		s.expectDoubt(caller)
+	})
+}

@@ -131,9 +131,22 @@ func (s Recovery) stranded() bool {
 	return gone(s.Audio.Anchor.Addr()) && s.State != Clearing || gone(s.Path.Flow.Local.Addr()) && (!s.Path.Lost() || s.datagrams())
 }
 
+// doubtStop is for an anchor whose last holder gave it up while the ends were not answering. It may have reported as a
+// stop of the end's audio what was the beginning of its own cut.
+func (s Recovery) doubtStop() {
+	const noticing = 5 * time.Second
+	address := s.View.Addresses[s.Audio.Anchor.Addr()]
+	handover := address.Handover
+	cut := liveness.Outage{From: handover.At.Add(-noticing), To: handover.At}
+	if address.Planned && !handover.MissedUntil.IsZero() && handover.At.Sub(handover.MissedUntil) < txn.T1 {
+		s.Life.DoubtStop(cut)
+	}
+}
+
 // Repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
 // repeats what may have been lost, and has the end sent a re-INVITE if it must be told or asked.
 func (s Recovery) Repair(reinvite bool) {
+	s.doubtStop()
 	audio := &s.Audio
 	if !s.View.Reachable(audio.Onward.Addr()) {
 		audio.Onward = netip.AddrPort{}

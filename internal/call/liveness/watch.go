@@ -79,6 +79,13 @@ func (w *Watch) Interrupt(o Outage, now time.Time) {
 // knows nothing of earlier packets.
 func (w *Watch) InterruptReports(o Outage) { w.audio.addLapse(lapse{o, brief}) }
 
+// DoubtStop is InterruptReports for a time in which the anchor may have been cut off, if the end's audio stopped then.
+func (w *Watch) DoubtStop(o Outage) {
+	if stop := w.audio.stoppedAt(); stop.After(o.From) && stop.Before(o.To) {
+		w.InterruptReports(o)
+	}
+}
+
 // MoveAnchor is InterruptReports for a move of the anchor's address.
 func (w *Watch) MoveAnchor(o Outage) { w.audio.addLapse(lapse{o, moved}) }
 

@@ -81,3 +81,10 @@ func TestACallThatBeginsAgainKeepsItsCancel(t *testing.T) {
 		}
 	})
 }
+
+func TestACallIsPlacedThoughTheNearestMemberIsBehind(t *testing.T) {
+	fromEachCaller(t, func(s *stage, from *party) {
+		s.moveUnseen(from)
+		placeByOrder(s)
+	})
+}

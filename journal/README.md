@@ -161,6 +161,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [parts-of-a-call](parts-of-a-call.md): Splitting a call into parts.
 - [shape-of-the-code](shape-of-the-code.md): Whether replacing special cases with rules left less code.
 - [review-of-the-design](review-of-the-design.md): Whether a newcomer finds the place for a change.
+- [style-review](style-review.md): Counts of methods, booleans and complexity beside an earlier release, and what to clean up next.
 
 ## Testing
 

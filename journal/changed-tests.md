@@ -140,3 +140,31 @@ A real node does not: `dispatch` in `internal/node/messages.go` gives the loop w
 ## The lab's phone accepted a NOTIFY for a REFER that it had given up
 
 It now answers 481 once its REFER has had neither a response nor a NOTIFY for 32 s. Without that, nothing that reaches the cluster tells such a phone from one that had its 202. No judge changed. [The options and their numbers](late-transfers.md) are recorded.
+
+## From 64b17d3f to f6188610
+
+A model that wrote none of these changes read them. Apart from the seeds named below, it ran none of the tests.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| ff2128ca bounds the lab's lateness together with the worst gap | Yes. It voided runs that proved a shorter gap than others that it passed. | It proves the same bound on a drain's gap, 1.5 times the limit. It does pass runs that were void, and was made after two such runs. A bystander's gap can now hide behind 200 ms of lateness, not 100. |
+| 86625aec allows a save between sites eight round trips, and sees a drained server's addresses | Yes. It ignored the distance. | Accepted. Eight is the worst case of two saves, and nothing changes in one site. |
+| a8b3a7df sees a 183 on a connection, a fault just after an ACK, and copies of a BYE that a move lost | Yes. The cluster cannot tell these from cases that were already excused. | As strict |
+| a8b3a7df lets a call end with an agent who answered in a fault and gave up | Yes, for seed 61010248, whose caller left in the same outage | **Weaker.** A caller who stays for minutes after the fault can be billed as short. The excuse should need `e.left() <= trouble.to+recoveryTime`. |
+| a8b3a7df allows for a heartbeat that the store held up | Yes | **Weaker.** The heartbeat of any server that was lost counts. Only the call's owner and the holders of its addresses should. |
+| b7123df3 allows for an election that holds up a BYE's save | Yes | As strict. A fault must still strike the end before that save. |
+| 57359aee and 4147418e judge inherited pauses, a recording's holes and a mix's gaps | Too lenient | Stricter |
+| bbd14162 gives the interop tests a lease of 1 s, not 160 ms, and keeps their files in memory, as fc65427c does for the commands' tests | Yes, on a host that stalls: they count takeovers. | Accepted as a change of timing. Phones must outlast a longer silence, and a freeze of 2 s still outlasts the lease. Of these tests, only the browsers' keep the default lease. |
+| bbd14162 no longer looks for unlisted holes in a recording | Partly: a phone that stalls leaves a hole too. | Weaker, and mended by 4147418e |
+| 7c88dd8f gives every JsSIP phone a handler for crossing re-INVITEs | No. It showed what a page without the handler does. | **Weaker.** The fault is JsSIP's and the reference describes it, but no test shows it, and it is not a known issue. |
+| 80af1107 lets the audit end a transferred call at its REFER after a fault | Yes. A fault can hold back both the NOTIFY and the BYE. | **Weaker.** It also excuses a short bill when the REFER itself waited. The bound should be the target's answer. |
+| 80af1107 allows bills between sites 1 s, not 0.2 s, away from faults | There was none for sites. | It keeps the promise. 0.2 s and eight round trips would catch more. |
+| 42bdc4da has the page's tests open their tabs | The page changed. | As strict. Both tabs are searched for green. |
+| a4965d50 lets scripts share cores, and 7d3cc524 reorders CI | No | No assertion changed. The scripts share none by default. |
+| bd636ce1, just after these, gives the planted panics a lease of 1 s, and waits of 30 s in place of 2 to 10 | Yes, on a host that stalls | The same outcomes are required. It no longer bounds how soon they come. |
+| The list of known issues moved, and the readers of sheets take bytes | No | As strict |
+
+Seed 31034736 left the open tests without joining the fixed ones, since it now plays differently. Seed 61010285 shows the same case.
+
+The same reading found a crash in 27b22bc8. Between sites, a call placed through the API went by the nearest member's copy of its phone. If that was stale, the call began again from an INVITE that it never had.
+Such calls now wait for the leader's look-up. Keeping their first event would have saved a round trip, but they are rare. `TestACallIsPlacedThoughTheNearestMemberIsBehind` failed before the fix.

@@ -364,7 +364,7 @@ func TestRecordsOfAMonthInAZone(t *testing.T) {
 	h.records = []records.Record{{ID: "last", FromName: "=cmd|x", EndedAt: midnight.Add(-time.Millisecond)}, {ID: "february", EndedAt: midnight}}
 	h.expect(h.client, "february", []exchange{
 		{"GET /v1/records?month=2027-01&tz=America/New_York", "", 200, `"answered_at":null,"ended_at":"2027-01-31T23:59:59.999-05:00"`},
-		{"GET /v1/records.csv?month=2027-01&tz=America/New_York", "", 200, ",[],'=cmd|x,,,,0,0\n"},
+		{"GET /v1/records.csv?month=2027-01&tz=America/New_York", "", 200, ",[],'=cmd|x,,,,0,0,,,,,,\n"},
 		{"GET /v1/records?month=2027-01", "", 200, `{"items":[]}`},
 		{"GET /v1/records?tz=Mars", "", 400, "time zone"},
 		{"GET /v1/records/complete", "", 200, "2027-01-15T08:00:00Z"},

@@ -70,7 +70,11 @@ func audit(ctx context.Context, client *api.Client, prefix string, made []outcom
 		case recorded[i]:
 			found.add("second records", record)
 		default:
-			if recorded[i] = true; made[i].err == nil && !made[i].matches(record) {
+			switch recorded[i] = true; {
+			case made[i].err != nil || made[i].matches(record, 0):
+			case made[i].matches(record, max(time.Second, time.Duration(record.DoubtMS)*time.Millisecond)):
+				found.add("inexact lengths, within 1 s or their doubt", made[i], record)
+			default:
 				found.add("wrong records", made[i], record)
 			}
 		}
@@ -122,13 +126,13 @@ func eachRecord(ctx context.Context, client *api.Client, since time.Time, each f
 	return lanes.Wait()
 }
 
-// matches allows the answer and the end to lie anywhere between the caller's request and its response.
-func (o outcome) matches(record records.Record) bool {
+// matches allows the answer and the end to lie anywhere between the caller's request and its response, and the length to be off by so much more.
+func (o outcome) matches(record records.Record, off time.Duration) bool {
 	billed, slack := time.Duration(record.BillableMS)*time.Millisecond, time.Millisecond
 	if *nodeFile != "" {
 		slack = clockDifference
 	}
 	return record.Tenant == o.tenant && record.From == o.from && record.To == o.to && record.AnsweredAt != nil &&
 		slices.ContainsFunc(record.Legs, func(leg records.Leg) bool { return leg.Trunk == o.trunk }) &&
-		billed >= o.talked-slack && billed <= o.lasted+slack
+		billed >= o.talked-slack-off && billed <= o.lasted+slack+off
 }

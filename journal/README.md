@@ -48,6 +48,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [sites](sites.md): Placing work by site, rack and segment.
 - [cuts-between-sites](cuts-between-sites.md): Reacting quickly to a cut link or a lost uplink.
 - [far-backups](far-backups.md): Keeping the backups of connections in another site.
+- [new-calls-between-sites](new-calls-between-sites.md): The round trips from dialling to ringing, and what slows new calls after a loss.
 - [far-moves](far-moves.md): Shortening the gap of a drain between distant sites.
 
 ## The store

@@ -9,4 +9,3 @@ None of these is traced. Most were seen on a crowded machine.
 | One end was silent for 640 ms in a site's loss, and the rest for 367 at most. Its anchor may have had no copy. | Once |
 | A returning server took over 2 s from its join to its first renewal, on a busy kernel. It now has 4 s; opening the packet rings is suspected. | 6 times in one run |
 | `go test ./internal/sim -run LoanSeeds -first 5697 -seeds 1`: with sites 120 ms apart and saves of 240 ms, a hunt group's last member rang for 0.2 s, since its time had run during the saves. | 1 of 1,200 seeds |
-| The time until new calls connect after a site's loss has been 0.2 to 30 s. The lab gives the start of the last call that was refused or took over 1 s to ring, so one slow call sets it. With 6 servers on 3 crowded cores it was 4.9 s, in a void run whose calls were that slow before the loss too. | Several runs |

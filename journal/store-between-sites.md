@@ -35,24 +35,7 @@ Three runs of 45 s at 1% loss and 10 ms of jitter had no election. Thirty minute
 
 ## From dialling to ringing
 
-The target is a median of 200 ms, and it is missed. At 1% loss and 10 ms of jitter it was 399 ms before these changes and 434 ms with them, one run each with 60% of phones on TCP or TLS.
+The target is a median of 200 ms. At 1% loss and 10 ms of jitter it was 399 ms before these changes and 434 ms with them, one run each with 60% of phones on TCP or TLS.
 That difference is noise: a third run, in which a server was replaced, had 1,316.
 
-| Step | In the leader's site | In the other | Which calls |
-|---|---|---|---|
-| The challenge waits for a far backup of the connection | R | R | From phones on TCP or TLS |
-| The look-up of the callee | Q | R + Q | To phones |
-| A carrier's call goes to its phone's server | R/2 | R/2 | Half of those |
-| The callee's anchor is asked for | R | R | If the callee's address is in the other site |
-| The first save | Q | R + Q | All |
-| The order to send the INVITE | R/2 | R/2 | As for the anchor |
-| That INVITE waits for a far backup | R | R | To phones on TCP or TLS |
-
-With the jitter that comes to about 320 ms on average, before any loss. The answer takes one save more, and the same waits for backups. Only the save is needed: no phone may ring for a call that no heir could know of.
-
-| Design | Would save | Why it is not built |
-|---|---|---|
-| Look the callee up at the nearest member, and check that with a linearizable read beside the first save | The whole look-up | If the two differ, the owner must begin the call again though it is stored already. It is the best next step. |
-| Let the leader answer look-ups without a round of confirmation | Q | A deposed leader would give old contacts. A lease makes it safe, but followers would then have to wait about 50 ms longer before they vote. |
-| The leader tells a far follower that its own site has the entry, and that follower commits and answers the client | Q of each write from the other site, which then takes one round trip | Every read must then wait for entries that the leader does not yet know to be committed, and a lane gets its results from two members. |
-| Send challenges without waiting for a backup | R | An heir must know every byte that was sent on a connection. |
+[New calls between sites](new-calls-between-sites.md) counts its round trips, and has the designs.

@@ -178,3 +178,25 @@ func TestAudioGoesRoundACutBetweenSitesWithSubnetsOfTheirOwn(t *testing.T) {
 		s.hangUp(b, a)
 	})
 }
+
+// Its audio needs the answer in the ACK, which would wait for the offer's save, the claim and the heir's save.
+func TestADrainLetsALateOfferTakeItsAnswerFirst(t *testing.T) {
+	tellEach(t, Plan{Sites: 2, SiteRTT: siteRTT}, []time.Duration{0, siteRTT / 2, siteRTT}, func(s *stage, ahead time.Duration) {
+		s.pause(2 * steadyAfter)
+		s.alice.Quirks.LateOffer = true
+		caller := s.dial(s.alice, bob)
+		callee := s.mustRing(caller, s.bob)
+		s.pause(time.Second)
+		s.world.faults.strike(Fault{Kind: Drain, For: 5 * time.Second}, s.owner().node)
+		s.pause(ahead)
+		callee.Answer()
+		s.connected(caller)
+		answered := s.world.now
+		s.await(5*time.Second, func() bool { return s.hears(caller, callee) && s.hears(callee, caller) })
+		if took := s.world.now - answered; took > 4*siteRTT {
+			s.broken("the audio began after %v", took)
+		}
+		s.pause(3 * time.Second)
+		s.hangUp(caller, callee)
+	})
+}

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -31,10 +32,15 @@ func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 	o.tellMoves(c)
 	// Of two calls that each ask for the other, one has to stay.
 	if heir != o.Self && (c.joining == nil || o.Draining() || heir < o.Self) {
-		c.heir = heir
+		c.heir, c.yieldedAt = heir, cmp.Or(c.yieldedAt, o.Now())
 		o.wake(c)
 		o.run(c)
 	}
+}
+
+// expectsAnswer reports whether an ACK is due on which the call's audio depends, and which would wait out a handover.
+func (o *Owner) expectsAnswer(c *hosted) bool {
+	return o.Now().Sub(c.yieldedAt) < o.Allow(answerTime, part.WriteTrips) && c.machine.AwaitsAnswer()
 }
 
 // handOver saves the call and stops running it. From there it is a takeover with the anchors still open:

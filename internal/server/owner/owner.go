@@ -110,16 +110,17 @@ type hosted struct {
 
 	queue []call.Event
 	// busy is set from the start of a step until its effects are carried out, which may wait for the store.
-	busy     bool
-	sentAt   time.Time   // When they last were.
-	listed   bool        // It is in Owner.ready.
-	untraced []*peer.SIP // Received while the loop was behind, and left for the next step to trace.
-	saveDue  bool
-	heir     ident.Incarnation // The server to which the call is handed once it is idle.
-	joining  *joining          // Nil unless it waits for another call.
-	shown    lamps.Call
-	lanes    []*lane        // order.go
-	ordered  []awaitedOrder // ordered.go
+	busy      bool
+	sentAt    time.Time   // When they last were.
+	listed    bool        // It is in Owner.ready.
+	untraced  []*peer.SIP // Received while the loop was behind, and left for the next step to trace.
+	saveDue   bool
+	heir      ident.Incarnation // The server to which the call is handed once it is idle.
+	yieldedAt time.Time         // When it was first asked for.
+	joining   *joining          // Nil unless it waits for another call.
+	shown     lamps.Call
+	lanes     []*lane        // order.go
+	ordered   []awaitedOrder // ordered.go
 
 	background *step // Being saved, while the call goes on.
 

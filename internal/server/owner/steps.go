@@ -28,7 +28,7 @@ func (o *Owner) run(c *hosted) {
 			return
 		case len(c.queue) > 0:
 			o.apply(o.step(c, o.env(c), c.begin()))
-		case c.heir != 0 && c.admitted() && !c.withholds():
+		case c.heir != 0 && c.admitted() && !c.withholds() && !o.expectsAnswer(c):
 			o.handOver(c)
 		case c.saveDue && c.admitted() && c.background == nil:
 			o.saveInBackground(c)

@@ -185,6 +185,7 @@ Each of these was made by a model that had not written what it checked.
 - [audit](audit.md): A second recorder and checker, and its findings.
 - [audit-runs](audit-runs.md): Every run of that audit on the first release.
 - [audit-format-2](audit-format-2.md): The audit of the second release.
+- [audit-of-sites-and-services](audit-of-sites-and-services.md): The audit of two sites, and of the calls that the cluster answers.
 - [review-of-adoption](review-of-adoption.md): Whether an adopted TLS connection can reuse a record number.
 - [review-of-the-ledger](review-of-the-ledger.md): The fence and the ledger's log.
 - [outside-check-of-browsers](outside-check-of-browsers.md): The DTLS server, and calls from JsSIP.

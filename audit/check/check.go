@@ -63,7 +63,8 @@ type checker struct {
 	recorded map[int]record // by call
 	statuses []reply[status]
 	rebirths []rebirth
-	packets  []packet // those that could be read
+	moves    []history.Time // when another node began to send from an address
+	packets  []packet       // those that could be read
 }
 
 // Check applies every rule.

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// billingError is how far a record may be off by P6. calmError is stricter, for a cluster in one place and away from faults.
+	// billingError is how far a record may be off near a fault, and calmError otherwise.
 	billingError history.Time = 1
 	calmError    history.Time = 0.2
+	// tripsPerStep allows for a message's way to its owner and back, a save, an order to the anchor and the backups of a connection.
+	tripsPerStep = 8
 	// takeover is how long an address that moves may be without a holder, beyond billingError.
 	takeover history.Time = 1
 	// arpLasts is for how long a router surely delivers to a server that has stopped answering ARP.
@@ -119,7 +121,8 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 		if r.Cause == "transferred" && caller.Ending == history.GotBye { // its BYE may overtake the transfer's NOTIFY
 			end.From = min(end.From, caller.To)
 			end.To = min(end.To, caller.To)
-			if referred := call.Talks[len(call.Talks)-1].To; c.troubled(history.Span{From: referred, To: end.From}) { // a fault may have held both back
+			referred := call.Talks[len(call.Talks)-1].To
+			if slices.ContainsFunc(c.Faults, func(f history.Fault) bool { return referred < f.From && f.From < end.From }) { // it can have held back both, and not the REFER
 				end.From = min(end.From, referred)
 			}
 		}
@@ -212,12 +215,17 @@ func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 			return true // no server was lost; the network held the BYE back
 		}
 	}
-	slack := calmError
-	if c.Setup.RoundTrip > 0 || c.troubled(start) || c.troubled(end) {
+	slack := min(calmError+tripsPerStep*c.Setup.RoundTrip, billingError)
+	if c.troubled(start) || c.troubled(end) || c.slowMove(start) || c.slowMove(end) {
 		slack = billingError
 	}
 	slack += c.stalled(history.Span{From: end.From, To: end.To + slack})
 	return length >= end.From-start.To-slack && length <= end.To-start.From+slack
+}
+
+// slowMove reports whether an address changed hands near a span, with sites. That takes a write across them, in which a datagram can be lost.
+func (c *checker) slowMove(span history.Span) bool {
+	return c.Setup.RoundTrip > 0 && slices.ContainsFunc(c.moves, func(at history.Time) bool { return span.From-handOver < at && at < span.To+handOver })
 }
 
 // witnessed reports whether both ends talked from before an outage until they hung up, to anchors on a server that it left running.

@@ -99,6 +99,14 @@ func queued(visits ...visit) change {
 	}
 }
 
+// overbilled bills the call 0.5 s too long between sites, where its address moves at that time.
+func overbilled(moved history.Time) change {
+	return all(records(callRecord("r1", "in", "t", 30500, 30500)), func(h *history.History) {
+		h.Setup.RoundTrip, h.Bursts[1].To = 0.02, moved
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(moved, 40), Address: "a", Node: "s3"})
+	})
+}
+
 var served = visit{1, 1, 8, 0}
 
 func TestEachBreachOfAServiceIsFound(t *testing.T) {
@@ -112,6 +120,7 @@ func TestEachBreachOfAServiceIsFound(t *testing.T) {
 		"P12: a caller keeps its step in a menu":                   {all(script(history.MenuScript), hears(history.SecondMenu, 12, 20), hears(history.FirstMenu, 21, 22))},
 		"P1: audio is back within 5 s":                             {mixed(20, false)},
 		"P1: a browser's audio begins within 5 s":                  {func(h *history.History) { h.Legs[0].Keyed, h.Audio[0].From = 15, 15 }},
+		"P6: a record has the call's length":                       {overbilled(35)},
 		"P12: nobody hears a muted party, or a whisper to another": {mixed(15.3, true), all(mixed(15, true), hears(history.FirstVoice, 20.3, 20.3))},
 
 		"P12: no agent is offered two callers":            {queued(served, visit{2, 7, 9, 5000})},
@@ -152,6 +161,7 @@ func TestEachBreachOfAServiceIsFound(t *testing.T) {
 func TestWhatAServiceMayDoPasses(t *testing.T) {
 	mustPass(t, map[string]change{
 		"an entry that is asked for again": all(script(history.MenuScript), hears(history.FirstMenu, 11, 12), hears(history.SecondMenu, 12, 20), hears(history.EnterAgain, 22, 23)),
+		"a BYE that is lost in a move":     overbilled(39.9),
 		"a mix":                            mixed(30, false),
 		"a mute":                           mixed(15.1, true),
 		"a queue":                          queued(served, visit{2, 8, 12, 6000}, visit{4, 0, 10, 6000}),

@@ -48,6 +48,9 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
 		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}) || c.resigned(holder, since, bursts[i:]):
 			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
+			if i > 0 {
+				c.moves = append(c.moves, since)
+			}
 		default:
 			c.broken("P3, P8: one node at a time sends from an address", burst.From,
 				"%s sent from %s %.3f s after %s had begun (SIP: %t)", burst.Node, burst.Address, float64(burst.To-overlap.From), holder, burst.SIP)

@@ -72,14 +72,7 @@ func (p *play) room() {
 }
 
 // whisper has a supervisor listen to a colleague's call, and then speak to the colleague alone.
-func (p *play) whisper() {
-	var desk *agent.Agent
-	select {
-	case desk = <-p.office.desks:
-		defer func() { p.office.desks <- desk }()
-	default:
-		return
-	}
+func (p *play) whisper(desk *agent.Agent) {
 	c, supervisor := p.inbound(p.office.tenant, desk), p.fromStaff("*33"+desk.User)
 	c.tone, supervisor.tone = p.office.nextTone(), p.office.nextTone()
 	defer p.finish(c)

@@ -43,7 +43,7 @@ const recordedTenant = 1
 // office is the tenant whose calls the cluster itself answers.
 type office struct {
 	*tenant
-	// A supervisor names a phone and not a call, so each of these phones has one call at a time.
+	// A supervisor or a pickup names a phone and not a call, so each of these phones has one call at a time.
 	desks              chan *agent.Agent
 	slots, rooms, hums atomic.Int64 // how many have been dealt out
 }

@@ -15,13 +15,14 @@ const glance = 10 * time.Millisecond
 
 var serviceScripts = []script{
 	{history.RingScript, 12, (*play).ringLong},
+	{history.RingScript, 5, atDesk((*play).pickUp)},
 	{history.MenuScript, 16, (*play).menu},
 	{history.VoicemailScript, 12, (*play).voicemail},
 	{history.QueueScript, 24, (*play).queue},
 	{"park", 10, (*play).park},
 	{"pause", 8, (*play).pauseRecording},
 	{"room", 5, (*play).room},
-	{"whisper", 6, (*play).whisper},
+	{"whisper", 6, atDesk((*play).whisper)},
 }
 
 // granted notes what a caller has wished for since then, unless it came about.
@@ -92,8 +93,8 @@ func (p *play) enter(c *call) bool {
 	return c.a != nil && c.a.Seen().Answered != 0
 }
 
-// pickUp answers the phone that rings for a caller who has its 200 already, and has them talk once the answer is saved.
-func (p *play) pickUp(c *call, longest time.Duration) {
+// putThrough answers the phone that rings for a caller who has its 200 already, and has them talk once the answer is saved.
+func (p *play) putThrough(c *call, longest time.Duration) {
 	p.pause(ringing)
 	from := history.Now()
 	c.b.Answer()
@@ -152,7 +153,7 @@ func (p *play) menu() {
 		p.await(c, moment, rung)
 	}
 	if c.granted(from, "the extension that it entered", p.await(c, clearing, rung)) {
-		p.pickUp(c, p.Talk/2)
+		p.putThrough(c, p.Talk/2)
 	}
 }
 
@@ -182,7 +183,7 @@ func (p *play) queue() {
 	c, rung := p.toService(queue, p.office.agents()...)
 	defer p.finish(c)
 	if p.enter(c) && p.await(c, time.Duration(p.random.Int64N(int64(2*p.Talk))), rung) {
-		p.pickUp(c, p.Talk/2)
+		p.putThrough(c, p.Talk/2)
 	}
 }
 
@@ -208,19 +209,52 @@ func (p *play) park() {
 	c.b = nil
 	p.scripts.Go(func() { p.awaitEnd(parker) })
 	p.pause(p.Talk / 2)
-	taken := p.await(c, clearing, func() bool {
-		pickup := p.fromStaff(slot)
-		pickup.PickUp = true
-		if p.enter(pickup) {
+	if c.granted(parked, "the call in slot "+slot, p.take(c, slot)) {
+		p.talk(c, p.Talk/2)
+	}
+}
+
+// take has colleagues dial a slot or a code, until one of them has the call.
+func (p *play) take(c *call, code string) bool {
+	return p.await(c, clearing, func() bool {
+		pickup := p.fromStaff(code)
+		if pickup.PickUp = true; p.enter(pickup) {
 			c.b = pickup.a
 		} else {
 			agent.Sleep(p.life, time.Second)
 		}
+		if c.a.Seen().Ending != "" {
+			pickup.Expect = history.Anything
+		}
 		p.Client.Log.Add(history.History{Calls: []history.Call{pickup.Call}})
-		return c.b != nil
+		return c.b == pickup.a
 	})
-	if c.granted(parked, "the call in slot "+slot, taken) {
-		p.talk(c, p.Talk/2)
+}
+
+// pickUp has a colleague take a call that rings at a desk.
+func (p *play) pickUp(desk *agent.Agent) {
+	c := p.inbound(p.office.tenant, desk)
+	defer p.finish(c)
+	if !p.ring(c) {
+		return
+	}
+	p.pause(3 * ringing)
+	if from := history.Now(); p.take(c, "**"+desk.User) {
+		if <-c.settled; c.granted(from, "the answer of the phone that picked it up", c.a.Seen().Answered != 0) {
+			p.talk(c, p.Talk/2)
+		}
+	}
+}
+
+// atDesk gives a script a phone that has no other call, if there is one.
+func atDesk(script func(*play, *agent.Agent)) func(*play) {
+	return func(p *play) {
+		select {
+		case desk := <-p.office.desks:
+			script(p, desk)
+			p.office.desks <- desk
+		default:
+		}
 	}
 }
 

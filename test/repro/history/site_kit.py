@@ -26,9 +26,7 @@ RECORDS = {"webhook_url": "http://127.0.0.1:8099/", "webhook_secret_file": "webh
 
 class Layout(NamedTuple):
     addresses: int = 1  # Of each server.
-    trip_ms: float = 0  # From one node to another.
     clocks: bool = False  # Each start of a node has an uptime and a time zone of its own.
-    load: str = ""  # The program that delays.
 
 
 PLAIN = Layout()
@@ -119,13 +117,6 @@ class Site(kit.Farm):
         return node, f"{step} {done.stderr if done.returncode else ''}"
 
     def furnish(self) -> None:
-        for node in self.nodes if self.layout.trip_ms else []:
-            self.run("switch", f"ip link delete to-{node}")
-            subprocess.Popen(self.on("switch", "chrt", "1", self.layout.load, "-line", node, "-delay", str(self.layout.trip_ms / 1000)))
-            kit.k.need(lambda node=node: f"to-{node}" in self.run("switch", "ip link"), 5, "no cable")
-            self.run("switch", f"ip link set to-{node} up master br0")
-            self.run("switch", f"ip link set in-{node} netns {self.prefix}{node} name eth0 up")
-            self.run(node, f"ip addr add {self.endpoint(node)}/24 dev eth0")
         sh("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=sip.test", "-days", "90",
            "-addext", f"subjectAltName=DNS:sip.test,IP:{kit.CARRIERS[2]}",
            "-keyout", self.folder / "key.pem", "-out", self.folder / "cert.pem")

@@ -114,3 +114,9 @@ A share now places no call while it settles. The worst bills, 4.5 s short, were 
 
 The endpoints' machines were throttled at 11,000 to 13,000 packets a second, far below the echo's figure, since they talk to 100 machines. A run that is not void needs more than 2 cores for each 21,000 phones.
 The silence of the single loss rests on the 3% of its 1,631 calls that had audio. While the 100 servers started, each loading 160 MB on 2 cores, 18 leases lapsed and two servers were fenced.
+
+### With the ledger
+
+The questions, written before the machines were started: does `growth` meet its `pass` figures with its own warm-up of 70 s, now that calls and registrations are in the ledger? And are an idle server's cost and its lease
+the same among 12, 50 and 100 servers? One machine cannot say, since 100 servers and 600,000 phones need several times its 32 cores. The smallest cluster that can has 100 servers of 2 cores, 5 members of 8,
+and 40 machines of 4 for the endpoints, since 28 of 2 were void twice. One more observes and judges. The tunnels cannot carry all the audio, so the verdict can be `not_run` at best. `bench/growth/run` has the steps.

@@ -35,10 +35,31 @@ type probe struct {
 	took     time.Duration
 }
 
-// Probe returns the number of the probe to send now, if one is due. They go every calm time while none is missing.
-func (m *Meter) Probe(now, calm time.Duration) (number uint32, due bool) {
+// need is how much brisk probes would tell of a link.
+type need uint8
+
+// The needs, the greatest first.
+const (
+	inDoubt need = iota // A probe is missing, or the link is bad and may be mending.
+	dead                // It is bad, and answers nothing.
+	sound
+)
+
+func (m *Meter) need(now time.Duration) need {
+	switch {
+	case m.bad && m.Silent(now):
+		return dead
+	case m.bad || slices.ContainsFunc(m.probes, func(p probe) bool { return !p.answered && now-p.sent > missingAfter+m.RoundTrip() }):
+		return inDoubt
+	}
+	return sound
+}
+
+// probe returns the number of the probe to send now, if one is due. They go every calm time, but for the few that
+// show whether a link has fallen silent.
+func (m *Meter) probe(now, calm time.Duration) (number uint32, due bool) {
 	m.probes = slices.DeleteFunc(m.probes, func(p probe) bool { return now-p.sent >= lostAfter+sliceCount*sliceTime })
-	if m.bad || slices.ContainsFunc(m.probes, func(p probe) bool { return !p.answered && now-p.sent > missingAfter+m.RoundTrip() }) {
+	if overdue, longest := m.overdue(now); overdue < silentCount && longest > missingAfter {
 		calm = 0
 	}
 	if len(m.probes) > 0 && now-m.probes[len(m.probes)-1].sent < calm {
@@ -67,7 +88,12 @@ func (m *Meter) RoundTrip() time.Duration { return min(m.trip, lostAfter) }
 
 // Silent reports whether the link has just now stopped answering. That is known sooner than that it is bad, and proves less.
 func (m *Meter) Silent(now time.Duration) bool {
-	overdue, longest := 0, time.Duration(0)
+	overdue, longest := m.overdue(now)
+	return overdue >= silentCount && longest >= silentAfter
+}
+
+// overdue counts the probes since the last that was answered, and says how late the first of them is.
+func (m *Meter) overdue(now time.Duration) (overdue int, longest time.Duration) {
 	for _, p := range slices.Backward(m.probes) {
 		if p.answered {
 			break
@@ -76,7 +102,7 @@ func (m *Meter) Silent(now time.Duration) bool {
 			overdue++
 		}
 	}
-	return overdue >= silentCount && longest >= silentAfter
+	return overdue, longest
 }
 
 // Reset forgets what has been measured, as after a time in which this server could not send.

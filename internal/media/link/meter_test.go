@@ -6,10 +6,17 @@ import (
 	"time"
 )
 
+func probeAlone(m *Meter, now, calm time.Duration) (number uint32, due bool) {
+	for _, number = range Round([]*Meter{m}, now, calm) {
+		due = true
+	}
+	return number, due
+}
+
 // measure probes a link for a time, and returns when it was first found bad, or 0, and the probes sent.
 func measure(m *Meter, from, length time.Duration, passes func(now time.Duration) bool) (badAfter time.Duration, sent int) {
 	for now := from; now < from+length; now += BriskProbes {
-		if number, due := m.Probe(now, 100*time.Millisecond); due {
+		if number, due := probeAlone(m, now, 100*time.Millisecond); due {
 			sent++
 			if there, back := passes(now), passes(now); there && back {
 				m.Answered(number, now)
@@ -30,7 +37,7 @@ func TestAFarLinkIsProbedCalmlyOnceItsRoundTripIsKnown(t *testing.T) {
 		if number, was := sent[now-trip]; was {
 			m.Answered(number, now)
 		}
-		if number, due := m.Probe(now, 100*time.Millisecond); due {
+		if number, due := probeAlone(&m, now, 100*time.Millisecond); due {
 			sent[now] = number
 		}
 	}
@@ -79,7 +86,7 @@ func TestALinkIsSilentSoonAfterItsCutAndNotForALostProbe(t *testing.T) {
 		var m Meter
 		echoes, now := map[time.Duration]uint32{}, time.Duration(0)
 		for ; !m.Silent(now) && now < time.Minute; now += step {
-			if number, due := m.Probe(now, calm); due && number%7 > 1 && now+trip/2 < cut || due && now < time.Second {
+			if number, due := probeAlone(&m, now, calm); due && number%7 > 1 && now+trip/2 < cut || due && now < time.Second {
 				echoes[now+trip] = number
 			}
 			if number, comes := echoes[now]; comes {

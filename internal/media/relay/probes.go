@@ -1,14 +1,17 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
 )
@@ -27,7 +30,11 @@ const (
 type prober struct {
 	mu    sync.Mutex
 	peers map[ident.Incarnation]*probed
-	next  time.Duration // Of the next round. Only the first thread uses it.
+	// order has the peers of view, and meters has theirs.
+	view   *cluster.View
+	order  []link.Peer
+	meters []*link.Meter
+	next   time.Duration // Of the next round. Only the first thread uses it.
 	// longest is the longest round trip, as of the last Vitals.
 	longest atomic.Int64
 	idle    atomic.Bool
@@ -49,28 +56,43 @@ func (w *worker) probe() {
 	w.requestPermits()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	servers, open := w.routes.view.Servers, w.relay.config.Gate.Open()
-	maps.DeleteFunc(p.peers, func(inc ident.Incarnation, _ *probed) bool { return !w.routes.view.Live(inc) })
+	p.follow(w.routes)
 	perPeer := calmPerPeer
 	if p.idle.Load() {
 		perPeer = idlePerPeer
 	}
-	for inc := range servers {
-		to := w.routes.peer(inc)
-		if to.Incarnation == 0 {
-			continue
-		}
-		if p.peers[inc] == nil {
-			p.peers[inc] = new(probed)
-		}
-		if meter := p.peers[inc]; !open {
-			meter.Reset()
-		} else if number, due := meter.Probe(w.now, max(calmProbes, time.Duration(len(servers))*perPeer)); due {
+	if w.relay.config.Gate.Open() {
+		for i, number := range link.Round(p.meters, w.now, max(calmProbes, time.Duration(len(p.view.Servers))*perPeer)) {
 			// It is as large as a full bundle, since a link may lose only those.
-			w.sendProbe(to, link.Probe, number, link.MaxPacket)
+			w.sendProbe(p.order[i], link.Probe, number, link.MaxPacket)
+		}
+	} else {
+		for _, meter := range p.meters {
+			meter.Reset()
 		}
 	}
 	w.findWays()
+}
+
+// follow lists the peers anew for each view. They begin after this server, so that no peer is first for all.
+func (p *prober) follow(r *routes) {
+	if p.view == r.view {
+		return
+	}
+	p.view, p.order, p.meters = r.view, p.order[:0], p.meters[:0]
+	maps.DeleteFunc(p.peers, func(inc ident.Incarnation, _ *probed) bool { return !r.view.Live(inc) })
+	for inc := range r.view.Servers {
+		if to := r.peer(inc); to.Incarnation != 0 {
+			p.order = append(p.order, to)
+		}
+	}
+	slices.SortFunc(p.order, func(a, b link.Peer) int { return cmp.Compare(a.Incarnation-r.self, b.Incarnation-r.self) })
+	for _, to := range p.order {
+		if p.peers[to.Incarnation] == nil {
+			p.peers[to.Incarnation] = new(probed)
+		}
+		p.meters = append(p.meters, &p.peers[to.Incarnation].Meter)
+	}
 }
 
 func (w *worker) sendProbe(to link.Peer, kind link.Kind, number uint32, size int) {

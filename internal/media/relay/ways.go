@@ -24,17 +24,22 @@ type way struct {
 func (w *worker) findWays() {
 	p := &w.relay.prober
 	var found ways
-	var thirds []cluster.Server
+	var answering []cluster.Server
+	servers, byPlace := w.routes.view.Servers, map[cluster.Place]thirds{}
 	for inc, meter := range p.peers {
 		if !meter.Silent(w.now) {
 			continue
 		}
 		if found == nil {
-			found, thirds = ways{}, slices.DeleteFunc(w.routes.view.SortedServers(), func(s cluster.Server) bool {
+			found, answering = ways{}, slices.DeleteFunc(w.routes.view.SortedServers(), func(s cluster.Server) bool {
 				return p.peers[s.Incarnation] == nil || p.peers[s.Incarnation].Silent(w.now)
 			})
 		}
-		if round, is := w.wayRound(inc, thirds); is {
+		place := servers[inc].Place
+		if _, known := byPlace[place]; !known {
+			byPlace[place] = thirdsTo(place, servers[w.routes.self].Place, answering)
+		}
+		if round, is := w.wayRound(inc, byPlace[place]); is {
 			found[inc] = round
 		}
 	}
@@ -43,19 +48,32 @@ func (w *worker) findWays() {
 	}
 }
 
-// wayRound leaves the servers in this one's own site till last, since they may be cut off from the other site too.
-func (w *worker) wayRound(to ident.Incarnation, thirds []cluster.Server) (_ way, found bool) {
-	view, self := w.routes.view, w.routes.self
-	here, near := view.Servers[self].Place, cluster.AsAnchor.Best(view.Servers[to].Place, thirds)
+// thirds are the servers by which to reach a place.
+type thirds struct {
+	servers []cluster.Server
+	// beyond says that they are not in this server's site, whose servers may be cut off from the other site too.
+	beyond bool
+}
+
+func thirdsTo(place, here cluster.Place, answering []cluster.Server) thirds {
+	near := cluster.AsAnchor.Best(place, answering)
 	if beyond := slices.DeleteFunc(slices.Clone(near), func(s cluster.Server) bool { return s.Place.Site == here.Site }); len(beyond) > 0 {
-		near = beyond
-	} else if members := view.Transits(self, to); len(members) > 0 {
-		return way{via: w.servers.Through(members, len(view.Servers))}, true
+		return thirds{beyond, true}
 	}
-	if len(near) == 0 {
+	return thirds{servers: near}
+}
+
+func (w *worker) wayRound(to ident.Incarnation, by thirds) (_ way, found bool) {
+	view, self := w.routes.view, w.routes.self
+	if !by.beyond {
+		if members := view.Transits(self, to); len(members) > 0 {
+			return way{via: w.servers.Through(members, len(view.Servers))}, true
+		}
+	}
+	if len(by.servers) == 0 {
 		return way{}, false
 	}
-	return way{third: w.routes.peer(near[int(self)%len(near)].Incarnation)}, true
+	return way{third: w.routes.peer(by.servers[int(self)%len(by.servers)].Incarnation)}, true
 }
 
 // goRound sends a packet that has had no detour another way, if the link to its holder is silent.

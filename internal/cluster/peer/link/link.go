@@ -38,6 +38,8 @@ const (
 	dialTime   = time.Second
 	redial     = 50 * time.Millisecond
 	gatePoll   = 5 * time.Millisecond
+	// handshakeTime is for a server whose machine answers. To begin again would only add to what makes it slow.
+	handshakeTime = 10 * time.Second
 	// stuckTime gives up on a connection that delivers nothing: after a partition, a new one is
 	// quicker than TCP's backed-off retransmission.
 	stuckTime = time.Second
@@ -73,6 +75,7 @@ type Link struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	polling sync.Mutex // Held by the one outbox that watches a shut gate for all.
 	view    atomic.Pointer[cluster.View]
 
 	mu      sync.Mutex
@@ -148,6 +151,14 @@ func (l *Link) Send(to ident.Incarnation, message peer.Message) {
 	}
 }
 
+func (l *Link) awaitGate(ctx context.Context) {
+	l.polling.Lock()
+	defer l.polling.Unlock()
+	for !l.cfg.Gate.Open() && clock.Pause(ctx, gatePoll) {
+		continue
+	}
+}
+
 // accept serves each connection until ctx ends, and then closes the listener.
 func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 	var served sync.WaitGroup
@@ -170,7 +181,7 @@ func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 
 func (l *Link) receive(conn net.Conn) error {
 	reader := bufio.NewReaderSize(conn, recordSize)
-	_ = conn.SetDeadline(time.Now().Add(dialTime))
+	_ = conn.SetDeadline(time.Now().Add(handshakeTime))
 	greeting, err := readFrame[hello](reader)
 	if err != nil {
 		return err
@@ -245,11 +256,17 @@ func (o *outbox) run(ctx context.Context) {
 	for failing := time.Now(); ctx.Err() == nil; {
 		if !cfg.Gate.Open() { // The kernel would drop the SYN, and TCP repeats it only after a second.
 			o.downSince.Store(nil)
-			clock.Pause(ctx, gatePoll)
+			o.link.awaitGate(ctx)
 			continue
 		}
-		o.downSince.CompareAndSwap(nil, new(time.Now()))
+		began := time.Now()
+		o.downSince.CompareAndSwap(nil, &began)
 		conn, err := o.dial(ctx)
+		if time.Since(began) > stuckTime || err != nil && time.Since(failing) > stuckTime { // What has waited this long is out of date.
+			_, count := o.take(nil)
+			dropped.Add(float64(count))
+			gap = gap || count > 0
+		}
 		if err == nil {
 			o.downSince.Store(nil)
 			if gap {
@@ -257,10 +274,6 @@ func (o *outbox) run(ctx context.Context) {
 			}
 			err = o.send(ctx, conn)
 			failing, gap = time.Now(), true
-		} else if time.Since(failing) > stuckTime { // What has waited this long is out of date.
-			_, count := o.take(nil)
-			dropped.Add(float64(count))
-			gap = gap || count > 0
 		}
 		cfg.Log.Debug("no connection to a server", "to", o.to.Name, "error", err)
 		clock.Pause(ctx, redial)
@@ -269,10 +282,20 @@ func (o *outbox) run(ctx context.Context) {
 
 func (o *outbox) connect(ctx context.Context, to ident.Endpoint) (*tls.Conn, error) {
 	cfg := o.link.cfg
-	dialer := tls.Dialer{Config: cfg.TLS, NetDialer: dialerAt(cfg.Self.Endpoint.Addr(), cfg.Gate.Mark)}
-	dialled, err := dialer.DialContext(ctx, "tcp4", to.For(ident.PeerLink).String())
-	conn, _ := dialled.(*tls.Conn)
-	return conn, err
+	socket, err := dialerAt(cfg.Self.Endpoint.Addr(), cfg.Gate.Mark).DialContext(ctx, "tcp4", to.For(ident.PeerLink).String())
+	if err != nil {
+		return nil, err
+	}
+	secure := cfg.TLS.Clone()
+	secure.ServerName = to.Addr().String()
+	conn := tls.Client(socket, secure)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
@@ -284,7 +307,8 @@ func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = conn.SetDeadline(time.Now().Add(dialTime))
+	defer context.AfterFunc(ctx, func() { socketOf(conn).Close() })()
+	_ = conn.SetDeadline(time.Now().Add(handshakeTime))
 	if _, err = conn.Write(appendFrame(nil, hello{From: cfg.Self.Incarnation, To: o.to.Incarnation})); err == nil {
 		_, err = readFrame[hello](conn)
 	}

@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"crypto/tls"
 	"log/slog"
 	"net/netip"
 	"sync/atomic"
@@ -165,4 +166,27 @@ func TestAConnectionThatIsMissingEitherWayIsNamed(t *testing.T) {
 	await("once both have", 0)
 	second.Close()
 	await("when the other's port is closed", 1)
+}
+
+func TestAServerThatIsSlowToShakeHandsIsReached(t *testing.T) {
+	secret, two := keys.NewSecret(), cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}
+	config, err := secret.TLS("node", two.Endpoint.Addr())
+	nettest.Must(t, err)
+	config.VerifyConnection = func(tls.ConnectionState) error {
+		time.Sleep(1200 * time.Millisecond)
+		return nil
+	}
+	var reached atomic.Bool
+	receiver, err := link.Start(t.Context(), link.Config{
+		Self: two, TLS: config, Gate: &switchGate{}, Log: slog.New(slog.DiscardHandler),
+		OnMessage: func(ident.Incarnation, peer.Message) { reached.Store(true) },
+	})
+	nettest.Must(t, err)
+	t.Cleanup(receiver.Close)
+	sender := start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint(t)}, two)
+	for began := time.Now(); !reached.Load(); time.Sleep(10 * time.Millisecond) {
+		if sender.send(2, 1); time.Since(began) > 30*time.Second {
+			t.Fatal("no message arrived")
+		}
+	}
 }

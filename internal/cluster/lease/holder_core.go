@@ -131,7 +131,10 @@ func (c *HolderCore) Receive(now clock.Boot, s Status) HolderEffects {
 		return effects
 	}
 	probed := c.deafTo(now, g) || s.GrantorRun != g.last.GrantorRun
-	g.last, g.awaited = s, 0
+	slack := g.last.Slack
+	if g.last, g.awaited = s, 0; s.Slack != slack {
+		c.length.stalled = c.Slack() > 0
+	}
 	c.notice(now, &effects)
 	switch {
 	case s.Fenced:

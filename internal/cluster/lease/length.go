@@ -16,12 +16,15 @@ const (
 	rememberFor = 10 * time.Minute
 	// Each server of the cluster adds perServer to the shortest lease, which bounds the renewals that a grantor gets.
 	perServer = 300 * time.Microsecond
+	// It adds perStalledServer while stalls are common, since renewals go ahead of the work that is late.
+	perStalledServer = 1500 * time.Microsecond
 )
 
 // length chooses the lease to ask for, from the waits for recent renewals.
 type length struct {
 	configured    time.Duration
 	servers       int
+	stalled       bool // Stalls are common.
 	began         clock.Boot
 	usual         time.Duration // A moving mean of the waits.
 	recent, older peak
@@ -39,7 +42,11 @@ func (l *length) serve(now clock.Boot, servers int) {
 
 // base is the shortest lease to ask for. It sets the pace of renewals, which so follows the round trip.
 func (l *length) base() time.Duration {
-	return max(l.configured, min(time.Duration(l.servers)*perServer, Cautious), l.roundTrip)
+	each := perServer
+	if l.stalled {
+		each = perStalledServer
+	}
+	return max(l.configured, min(time.Duration(l.servers)*each, Cautious), l.roundTrip)
 }
 
 // interval is the time between renewals that are all granted. Each costs every grantor a wake-up, so a short lease

@@ -103,3 +103,18 @@ func TestCommonStarvationPutsOffARequestButNotTheReportOfALostMachine(t *testing
 		t.Error("the slack outlasts the starvation")
 	}
 }
+
+func TestALargeClusterRenewsLessOftenWhileStarvationIsCommon(t *testing.T) {
+	const servers = 40
+	b := newBench(t, servers, 3, Default)
+	b.change(func(v *cluster.View) { v.Level = level.Two })
+	holder := b.machines[servers-1].holder
+	calm := holder.Interval()
+	for _, m := range b.machines[:servers/2] {
+		m.holder.Starved(b.now, stallStep)
+	}
+	b.run(time.Second)
+	if b.expectServing(); holder.Interval() != 2*calm {
+		t.Errorf("it renews every %v, and did every %v", holder.Interval(), calm)
+	}
+}

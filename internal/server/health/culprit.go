@@ -68,11 +68,11 @@ func findCulprit(view *cluster.View) verdict {
 	}
 	links = confirmed(links)
 	room := max(2, live/3) - setAside
-	if culprits := cover(view, held, links); len(culprits) > 0 && len(culprits) <= min(room, max(1, live/3)) {
+	if culprits := cover(view, held, links, min(room, max(1, live/3))); len(culprits) > 0 {
 		return culprits[0]
 	}
 	dead := slices.DeleteFunc(links, func(l badLink) bool { return l.Fault != cluster.NoAudio && l.Fault != cluster.NoSignalling })
-	if culprits := cover(view, held, dead); len(culprits) > 0 && len(culprits) <= max(room, 1) {
+	if culprits := cover(view, held, dead, max(room, 1)); len(culprits) > 0 {
 		return culprits[0]
 	}
 	return verdict{}
@@ -91,21 +91,24 @@ func confirmed(links []badLink) []badLink {
 	})
 }
 
-// cover lists servers, the worst first, without which no bad link is left.
-func cover(view *cluster.View, held map[ident.Incarnation]int, links []badLink) (culprits []verdict) {
-	for links = slices.Clone(links); len(links) > 0; {
-		// A starved server is to blame alone, but either end may be the cause of any other fault.
-		against := map[ident.Incarnation]map[ident.Incarnation]bool{}
-		blame := func(suspect, peer ident.Incarnation) {
-			if against[suspect] == nil {
-				against[suspect] = map[ident.Incarnation]bool{}
-			}
-			against[suspect][peer] = true
+// cover lists servers, the worst first, without which no bad link is left. It lists none if that takes more than most.
+func cover(view *cluster.View, held map[ident.Incarnation]int, links []badLink, most int) (culprits []verdict) {
+	// A starved server is to blame alone, but either end may be the cause of any other fault.
+	against := map[ident.Incarnation]map[ident.Incarnation]bool{} // For each suspect and peer, whether it is to blame alone.
+	blame := func(suspect, peer ident.Incarnation, alone bool) {
+		if against[suspect] == nil {
+			against[suspect] = map[ident.Incarnation]bool{}
 		}
-		for _, l := range links {
-			if blame(l.Peer, l.from); l.Fault != cluster.PeerStarved {
-				blame(l.from, l.Peer)
-			}
+		against[suspect][peer] = alone || against[suspect][peer]
+	}
+	for _, l := range links {
+		if blame(l.Peer, l.from, l.Fault == cluster.PeerStarved); l.Fault != cluster.PeerStarved {
+			blame(l.from, l.Peer, false)
+		}
+	}
+	for len(against) > 0 {
+		if len(culprits) >= most {
+			return nil
 		}
 		worst := slices.MaxFunc(slices.Sorted(maps.Keys(against)), func(a, b ident.Incarnation) int {
 			x, y := view.Servers[a], view.Servers[b]
@@ -120,7 +123,14 @@ func cover(view *cluster.View, held map[ident.Incarnation]int, links []badLink) 
 		})
 		culprits = append(culprits, verdict{culprits: group{worst}, peer: slices.Min(slices.Collect(maps.Keys(against[worst])))})
 		// That it has found another starved stays true without it.
-		links = slices.DeleteFunc(links, func(l badLink) bool { return l.Peer == worst || l.from == worst && l.Fault != cluster.PeerStarved })
+		for suspect, peers := range against {
+			if !peers[worst] {
+				delete(peers, worst)
+			}
+			if suspect == worst || len(peers) == 0 {
+				delete(against, suspect)
+			}
+		}
 	}
 	return culprits
 }

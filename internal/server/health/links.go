@@ -33,6 +33,8 @@ const (
 	settleTime = 700 * time.Millisecond
 	// noticeTime is the longest that a connection between servers takes to be found blocked, from its next ping.
 	noticeTime = 2600 * time.Millisecond
+	// A starved server tells every other the same, so only the starvedReporters that follow it in a ring publish that.
+	starvedReporters = 5
 	// A link that loses shakyLoss hints at which end is at fault. One that loses deadLoss carries no speech.
 	shakyLoss, deadLoss = 0.06, 0.8
 )
@@ -135,13 +137,17 @@ func (l *Links) assess(vitals Vitals) (health cluster.LinkHealth) {
 	}
 	workers := working(l.View)
 	severed := severedSites(l.View, l.Self, workers, func(inc ident.Incarnation) bool { return vitals.Links[inc].Silent && !l.Reported(inc) })
-	for _, peer := range slices.Sorted(maps.Keys(workers)) {
+	row := slices.Sorted(maps.Keys(workers))
+	own, _ := slices.BinarySearch(row, l.Self)
+	for i, peer := range row {
 		quality, fault := vitals.Links[peer], cluster.LinkFault("")
 		switch {
 		case quality.Bad && quality.Loss >= deadLoss, severed[l.View.Servers[peer].Place.Site]:
 			fault = cluster.NoAudio
 		case quality.PeerStarved:
-			fault = cluster.PeerStarved
+			if (own-i+len(row))%len(row) <= starvedReporters {
+				fault = cluster.PeerStarved
+			}
 		case quality.Bad:
 			fault = cluster.LossyAudio
 		}
@@ -205,6 +211,10 @@ func (l *Links) replace() {
 			l.blamedSince = l.Now()
 		}
 		l.judged, l.verdict = l.View, next
+	}
+	// In a common stall that slows the store too, the others can neither add to their findings nor take them back.
+	if l.Slack > 0 && l.SlowStore() && !l.verdict.certain {
+		l.blamedSince = l.Now()
 	}
 	culprits, peer := l.verdict.culprits, l.View.Servers[l.verdict.peer]
 	wait := l.Allow(max(settleTime, l.Patience), 2)

@@ -75,7 +75,9 @@ func (e *Entry) Publish() {
 	// Each write spoils a fence that is on its way. So hints only grow while the links are the same, and nothing is added
 	// to the finding of a cut until that has had time to be decided.
 	cut := len(silentPeers(was.Health)) > 1 && e.Now().Sub(e.linksAt) < e.Allow(settleTime, 4*part.WriteTrips) && slices.Equal(silentPeers(e.Links), silentPeers(was.Health))
-	if found, had := e.Links, was.Health; publishes && !cut && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
+	// Every node reads each write, and in a common stall every server's findings change all the time. A fence waits for all the slack.
+	rested := e.Now().Sub(e.linksAt) >= e.Slack/2
+	if found, had := e.Links, was.Health; publishes && !cut && rested && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
 		self.Health, e.linksAt = found, e.Now()
 	}
 	calm := e.Now().Sub(txn.Latest(e.Outages.leaseSince, e.TroubledAt))

@@ -4,8 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
+	"stayline/internal/server/part"
 	"stayline/internal/server/part/parttest"
+	"stayline/internal/store"
 )
 
 func TestStanding(t *testing.T) {
@@ -40,6 +44,25 @@ func TestStanding(t *testing.T) {
 		view.Servers[1], view.Servers[2] = cluster.Server{Incarnation: 1, Standing: c.was}, cluster.Server{Incarnation: 2, Standing: c.other}
 		if got := decide(view, view.Servers[1], c.found, now, c.calm, steadyAfter); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestFindingsThatKeepChangingInACommonStallAreSeldomPublished(t *testing.T) {
+	for slack, want := range map[time.Duration]int{0: 32, 8 * ProbeEvery: 8} {
+		clock, writes := looptest.New(), 0
+		env := parttest.Env(clock, parttest.View(3), 1, parttest.Dead)
+		entry := &Entry{Env: env, Outages: NewOutages(env, func(time.Time) {})}
+		entry.Outages.SetLeased(true)
+		env.Slack = slack
+		for turn := range ident.Incarnation(32) {
+			env.Root = part.NewRoot(env, parttest.Session(func(store.Txn, func(store.Result)) { writes++ })) // No write is pending.
+			entry.Links.Links = []cluster.BadLink{{Peer: 2 + turn%2, Fault: cluster.PeerStarved}}
+			entry.Publish()
+			clock.Advance(ProbeEvery)
+		}
+		if writes != want {
+			t.Errorf("%d writes with a slack of %v, want %d", writes, slack, want)
 		}
 	}
 }

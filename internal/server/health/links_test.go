@@ -1,0 +1,51 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/cluster"
+	"stayline/internal/media"
+	"stayline/internal/server/part/parttest"
+	"stayline/internal/store"
+)
+
+func TestAFindingThatCannotBeTakenBackInACommonStallFencesNobody(t *testing.T) {
+	clock, view := looptest.New(), parttest.View(6)
+	reporter := view.Servers[2]
+	reporter.Health.Links = []cluster.BadLink{{Peer: 3, Fault: cluster.PeerStarved}}
+	view.Servers[2] = reporter
+	fenced, slow := false, true
+	env := parttest.Env(clock, view, 1, parttest.Session(func(store.Txn, func(store.Result)) { fenced = true }))
+	outages := NewOutages(env, func(time.Time) {})
+	outages.SetLeased(true)
+	loop.Every(clock, ProbeEvery, NewLinks(LinksConfig{
+		Env: env, Outages: outages, Entry: new(Entry), SlowStore: func() bool { return slow }, Vitals: func() Vitals { return Vitals{Slack: time.Second} },
+	}).Check)
+	if clock.Advance(time.Minute); fenced {
+		t.Fatal("it was fenced while the store was slow")
+	}
+	slow = false
+	if clock.Advance(3 * time.Second); !fenced {
+		t.Error("it was not fenced once the store was quick")
+	}
+}
+
+func TestAFewOfAHundredServersPublishThatOneIsStarved(t *testing.T) {
+	view := parttest.View(100)
+	for _, starved := range []ident.Incarnation{1, 98, 100} {
+		vitals, reporters := Vitals{Vitals: media.Vitals{Links: map[ident.Incarnation]media.LinkQuality{starved: {PeerStarved: true}}}}, 0
+		for inc := range view.Servers {
+			links := NewLinks(LinksConfig{Env: parttest.Env(looptest.New(), view, inc, parttest.Dead), SlowStore: func() bool { return false }})
+			if inc != starved {
+				reporters += len(links.assess(vitals).Links)
+			}
+		}
+		if reporters != starvedReporters {
+			t.Errorf("%d servers publish that %d is starved", reporters, starved)
+		}
+	}
+}

@@ -4,6 +4,8 @@ package cluster
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -67,6 +69,12 @@ type Server struct {
 
 // Key returns the server's key.
 func (s Server) Key() string { return fmt.Sprintf("%s%016x", serverPrefix, uint64(s.Incarnation)) }
+
+// Affinity is the server's weight for an address in rendezvous hashing. It outlasts the incarnation.
+func (s Server) Affinity(ip netip.Addr) uint64 {
+	sum := sha256.Sum256(append(ip.AsSlice(), s.Name...))
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 // Address is a service address and its holder.
 type Address struct {
@@ -230,19 +238,25 @@ func byKey[K comparable, V any](entries map[K]V, compare func(a, b K) int) []V {
 func (v *View) With(rev store.Revision, changes []store.Entry) (*View, error) {
 	next := *v
 	next.Rev = rev
-	next.Servers, next.Addresses = map[ident.Incarnation]Server{}, map[netip.Addr]Address{}
-	maps.Copy(next.Servers, v.Servers)
-	maps.Copy(next.Addresses, v.Addresses)
-	next.Trunks = map[string]Trunk{}
-	maps.Copy(next.Trunks, v.Trunks)
-	next.Standbys = map[ident.Incarnation]Standbys{}
-	maps.Copy(next.Standbys, v.Standbys)
+	next.Servers, next.Addresses = toChange(v.Servers, serverPrefix, changes), toChange(v.Addresses, addressPrefix, changes)
+	next.Trunks, next.Standbys = toChange(v.Trunks, trunkPrefix, changes), toChange(v.Standbys, standbysPrefix, changes)
 	for _, entry := range changes {
 		if err := next.apply(entry); err != nil {
 			return nil, fmt.Errorf("%s: %w", entry.Key, err)
 		}
 	}
 	return &next, nil
+}
+
+// toChange returns a copy of the entries under a prefix, or the entries themselves if no change is there. It is never nil.
+func toChange[K comparable, V any](entries map[K]V, prefix string, changes []store.Entry) map[K]V {
+	switch {
+	case entries == nil:
+		return map[K]V{}
+	case slices.ContainsFunc(changes, func(e store.Entry) bool { return strings.HasPrefix(e.Key, prefix) }):
+		return maps.Clone(entries)
+	}
+	return entries
 }
 
 func (v *View) apply(entry store.Entry) (err error) {

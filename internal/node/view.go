@@ -9,10 +9,15 @@ import (
 	"stayline/internal/store"
 )
 
-// mirror keeps the view current, and passes each one to the running incarnation.
+// mirror keeps the view current, and passes it to the running incarnation.
 func (n *node) mirror(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	pace := newViewPace(&n.mu, func(view *cluster.View) {
+		if running := n.running.Load(); running != nil {
+			running.setView(view)
+		}
+	})
 	n.store.Mirror(ctx, cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
 		view, err := n.view.Load().With(rev, changes)
 		if err != nil {
@@ -34,9 +39,7 @@ func (n *node) mirror(ctx context.Context) error {
 		n.store.ShareWith(len(view.Servers))
 		close(n.changed)
 		n.changed = make(chan struct{})
-		if running := n.running.Load(); running != nil {
-			running.setView(view)
-		}
+		pace.offer(view)
 	})
 	return context.Cause(ctx)
 }

@@ -9,6 +9,10 @@ import (
 	"stayline/internal/cluster"
 )
 
+// A deal changes for every address when one server comes or goes, and every node reads each change. So among more than
+// mostDealt servers the first standby is chosen by hashing. The far one is still dealt, since a site's loss must spread evenly.
+const mostDealt = 24
+
 // Standbys returns the servers that should keep a copy of an address's anchors: one that suits as its heir and, if that
 // is in the holder's site, one in another.
 func (p *Plan) Standbys(ip netip.Addr) (standbys []ident.Incarnation) {
@@ -30,11 +34,24 @@ func (p *Plan) Standbys(ip netip.Addr) (standbys []ident.Incarnation) {
 	}
 	best := p.best(cluster.AsHeir, holder.Place, servers)
 	first := best[turn%len(best)]
+	if len(best) > mostDealt {
+		first = rendezvous(ip, best)
+	}
 	far := slices.DeleteFunc(servers, func(s cluster.Server) bool { return s.Place.Site == holder.Place.Site })
 	if first.Place.Site != holder.Place.Site || len(far) == 0 {
 		return []ident.Incarnation{first.Incarnation}
 	}
 	return []ident.Incarnation{first.Incarnation, far[turn%len(far)].Incarnation}
+}
+
+func rendezvous(ip netip.Addr, servers []cluster.Server) (chosen cluster.Server) {
+	var highest uint64
+	for _, server := range servers {
+		if affinity := server.Affinity(ip); affinity >= highest {
+			chosen, highest = server, affinity
+		}
+	}
+	return chosen
 }
 
 // standby returns the first of a fenced holder's standbys that may be given work, or 0. It is likely to have the audio already.

@@ -35,6 +35,8 @@ type appointer struct {
 	adoptedAt   time.Time           // Zero until the tenure has the marks of all that it inherits.
 	entered     bool                // The store's entry is this tenure's, though it may name no backup.
 	exposedAt   time.Time           // Since when no backup in another site has worked, though there could be one.
+	failedAt    time.Time           // When a backup was last given a rest.
+	arrivals                        // crowd.go
 	serial      uint64
 	rests       map[ident.Incarnation]rest
 }
@@ -76,6 +78,7 @@ func (a *appointer) run(ctx context.Context) {
 // review starts to fill the backups that are wanted, and has the store name those that are to be waited for.
 func (a *appointer) review(ctx context.Context, view *cluster.View) {
 	a.noteFailures(ctx, view)
+	a.noteArrivals(view)
 	wanted := a.choose(view)
 	a.next = slices.DeleteFunc(a.next, func(l *link) bool {
 		unwanted := !slices.Contains(wanted, l.id.Backup) || a.workingAmong(a.named, l.id.Backup) != nil
@@ -85,7 +88,7 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 		return unwanted
 	})
 	for _, inc := range wanted {
-		if a.working(inc) == nil {
+		if a.working(inc) == nil && !a.holdsBack() && !a.awaitsArrivals(view) {
 			a.serial++
 			a.next = append(a.next, openLink(ctx, a.tenure, view.Servers[inc], a.serial))
 		}
@@ -141,7 +144,7 @@ func (a *appointer) workingAmong(links []*link, inc ident.Incarnation) *link {
 // then need the marks.
 func (a *appointer) keep(view *cluster.View, wanted []ident.Incarnation) (kept []*link) {
 	for _, inc := range wanted {
-		if l := a.working(inc); l.filled.Load() {
+		if l := a.working(inc); l != nil && l.filled.Load() {
 			kept = append(kept, l)
 		}
 	}
@@ -208,6 +211,7 @@ func (a *appointer) rest(ctx context.Context, l *link) {
 	}
 	length := min(cmp.Or(2*a.rests[l.id.Backup].length, firstRest), lastRest)
 	a.rests[l.id.Backup] = rest{length, time.Now().Add(length)}
+	a.failedAt = time.Now()
 	backupFailures.Inc()
 	a.cfg.Log.Warn("a backup of connections is failing", "address", l.id.IP, "backup", l.id.Backup, "reason", cmp.Or(context.Cause(l.ctx), errSlow))
 }

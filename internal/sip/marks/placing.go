@@ -1,8 +1,6 @@
 package marks
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"stayline/internal/base/ident"
@@ -46,21 +44,28 @@ func (p placing) rank(candidates []cluster.Server) (best []ident.Incarnation) {
 
 // pick returns the best so many of the servers.
 func (p placing) pick(servers []cluster.Server, most int) (best []ident.Incarnation) {
-	for servers = slices.Clone(servers); len(best) < most && len(servers) > 0; {
-		wantsFar := len(best) < farBackups
-		next := slices.MinFunc(servers, func(a, b cluster.Server) int { return slices.Compare(p.flaws(a, wantsFar), p.flaws(b, wantsFar)) }).Incarnation
-		best, servers = append(best, next), slices.DeleteFunc(servers, func(s cluster.Server) bool { return s.Incarnation == next })
+	type candidate struct {
+		inc   ident.Incarnation
+		flaws [6]uint64
+	}
+	left := make([]candidate, len(servers))
+	for i, server := range servers {
+		left[i] = candidate{server.Incarnation, p.flaws(server)}
+	}
+	for len(best) < most && len(left) > 0 {
+		from := count(len(best) >= farBackups) // To be near is then no flaw.
+		next := slices.MinFunc(left, func(a, b candidate) int { return slices.Compare(a.flaws[from:], b.flaws[from:]) }).inc
+		best, left = append(best, next), slices.DeleteFunc(left, func(c candidate) bool { return c.inc == next })
 	}
 	return best
 }
 
 // flaws lists what speaks against a server, the gravest first. An address's home is its next holder. The last spreads
 // the addresses by rendezvous hashing, so that a server which comes or goes changes few backups.
-func (p placing) flaws(server cluster.Server, wantsFar bool) []uint64 {
-	sum := sha256.Sum256(append(p.address.IP.AsSlice(), server.Name...))
-	return []uint64{
-		count(wantsFar && !p.far(server)), count(server.Standing == cluster.Limping), uint64(cluster.AsHeir.Rank(p.holder, server.Place)),
-		count(server.Name == p.address.Home), count(server.Standing != cluster.Steady), ^binary.BigEndian.Uint64(sum[:]),
+func (p placing) flaws(server cluster.Server) [6]uint64 {
+	return [...]uint64{
+		count(!p.far(server)), count(server.Standing == cluster.Limping), uint64(cluster.AsHeir.Rank(p.holder, server.Place)),
+		count(server.Name == p.address.Home), count(server.Standing != cluster.Steady), ^server.Affinity(p.address.IP),
 	}
 }
 

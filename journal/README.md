@@ -149,6 +149,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [pacing](pacing.md): System calls, wake-ups and batching around a call's steps.
 - [cost-of-parsing-and-encoding](cost-of-parsing-and-encoding.md): What parsing, encoding and routing cost.
 - [overload](overload.md): Refusing excess calls early and fairly.
+- [hundred-servers](hundred-servers.md): The rules that answered lateness with more work.
 - [idle-cost-and-size](idle-cost-and-size.md): What an idle server costs, and what grows with the cluster.
 - [memory-after-fences](memory-after-fences.md): A server that grew with every fence.
 - [slow-starts](slow-starts.md): Clusters that started slowly on crowded cores.

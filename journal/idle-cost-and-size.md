@@ -48,7 +48,7 @@ even without the ends. It now sends under 7,500.
 ## A hundred servers on one machine
 
 `hundred-servers` ran on a machine of 32 cores that did nothing else, three times each with fcf2955 and eb5b138, alternately. **None of the six clusters was ready within the lab's two minutes.**
-Each run took 3,681 to 3,815 s of processor time, which is nearly all 32 cores, and the builds hardly differed. So the idle cost among 34 servers, which would be 15 cores for 100, does not predict the start. That start has not been profiled.
+Each run took 3,681 to 3,815 s of processor time, which is nearly all 32 cores, and the builds hardly differed. So the idle cost among 34 servers, which would be 15 cores for 100, does not predict the start. [The causes](hundred-servers.md) were found later.
 
 ## What is left
 

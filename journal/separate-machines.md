@@ -120,3 +120,31 @@ The silence of the single loss rests on the 3% of its 1,631 calls that had audio
 The questions, written before the machines were started: does `growth` meet its `pass` figures with its own warm-up of 70 s, now that calls and registrations are in the ledger? And are an idle server's cost and its lease
 the same among 12, 50 and 100 servers? One machine cannot say, since 100 servers and 600,000 phones need several times its 32 cores. The smallest cluster that can has 100 servers of 2 cores, 5 members of 8,
 and 40 machines of 4 for the endpoints, since 28 of 2 were void twice. One more observes and judges. The tunnels cannot carry all the audio, so the verdict can be `not_run` at best. `bench/growth/run` has the steps.
+
+It ran once, with the first six and the last of [these changes](hundred-servers.md), 3% of the audio, and two shares on each of the endpoints' machines, since a process could open only 20,000 files. The machines were held for 12 minutes.
+**The verdict is `fail`, and for the first time the run is valid**: the lab was 81 ms late at most. The warm-up of 70 s was enough for the phones and the calls. None of 111,542 calls was lost, and none had a second owner or a missing or double record.
+
+| | Silence: median, p99, worst | Reported | Fenced | Listed | Claimed |
+|---|---|---|---|---|---|
+| One server, 1,560 calls | 274, 456, 456 | 211 | 241 | 359 | 485 |
+| The rack, 14,352 calls | 518, 1,822, 2,777 | 454 | 821 | 835 | 2,960 |
+
+| Figure that failed | Cause |
+|---|---|
+| 3 false takeovers | Each was replaced for limping while its host stole 37 to 74% of its cores; the median machine lost 4%. The rule did what it is for. |
+| 120 wrong refusals | 143 calls were refused within seconds of those three fences, which the judge does not count as faults. The only others were at the two faults, but for six that their callers cancelled. I did not match them one by one. |
+| 3 wrong bills, 1.2 to 2.8 s short | All hung up during the rack's takeover, on one victim. Its heirs dated its loss 1.16 s before the fault, and the judge allows 1 s. The doubt of the leg that hung up covers each. My reading is that its last heartbeat was not stored, so that they took the middle of the second after the one before. That is not confirmed, and not fixed. |
+
+The rack still misses its 1 s. One survivor saw four of the fences 500 ms after the other four, and then took 0.9 to 2.5 s over 83 claims. The two members that I looked at were 27 to 68% idle, and that survivor spent up to 60% of its two cores in the kernel,
+where the tunnel is. So the store no longer looks like the limit, but I did not find what is. Set-ups had a p99 of 1.3 s. A server's peak memory was 490 to 705 MiB, and a member's 2.2 to 2.6 GiB.
+
+Idle, before provisioning, over 10 s. Each is the median of the machines, with the range for the lease. Their processors differ by up to a factor of two, and the tunnel's own time is not counted.
+
+| Servers | Server, cores | Warden | Lease, ms | Member | Grantor |
+|---|---|---|---|---|---|
+| 12 | 0.065 | 0.074 | 73 (36 to 160) | 0.25 | 0.08 |
+| 50 | 0.064 | 0.074 | 87 (36 to 160) | 0.34 | 0.14 |
+| 100 | 0.070 | 0.083 | 124 (51 to 627) | 0.40 | 0.22 |
+
+The first twelve machines had 0.067 and 0.075 among 100. So the cost is flat, at three times the aim of 0.05. The lease is not 30 ms at any size, since these machines stall and a lease remembers its worst wait for minutes.
+That also makes it grow with time, and the sizes were measured one after another, so the run cannot tell size from age. Two servers were fenced while the directory was made and imported, which took 144 s.

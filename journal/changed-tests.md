@@ -150,8 +150,8 @@ A model that wrote none of these changes read them. Apart from the seeds named b
 | ff2128ca bounds the lab's lateness together with the worst gap | Yes. It voided runs that proved a shorter gap than others that it passed. | It proves the same bound on a drain's gap, 1.5 times the limit. It does pass runs that were void, and was made after two such runs. A bystander's gap can now hide behind 200 ms of lateness, not 100. |
 | 86625aec allows a save between sites eight round trips, and sees a drained server's addresses | Yes. It ignored the distance. | Accepted. Eight is the worst case of two saves, and nothing changes in one site. |
 | a8b3a7df sees a 183 on a connection, a fault just after an ACK, and copies of a BYE that a move lost | Yes. The cluster cannot tell these from cases that were already excused. | As strict |
-| a8b3a7df lets a call end with an agent who answered in a fault and gave up | Yes, for seed 61010248, whose caller left in the same outage | **Weaker.** A caller who stays for minutes after the fault can be billed as short. The excuse should need `e.left() <= trouble.to+recoveryTime`. |
-| a8b3a7df allows for a heartbeat that the store held up | Yes | **Weaker.** The heartbeat of any server that was lost counts. Only the call's owner and the holders of its addresses should. |
+| a8b3a7df lets a call end with an agent who answered in a fault and gave up | Yes, for seed 61010248, whose caller left in the same outage | It was weaker, since it also covered a caller who stayed for minutes after the fault. That caller must now have left by the end of the recovery. |
+| a8b3a7df allows for a heartbeat that the store held up | Yes | It was weaker, since the heartbeat of any lost server counted. Now the fault that stopped that server must have struck the end or its call. |
 | b7123df3 allows for an election that holds up a BYE's save | Yes | As strict. A fault must still strike the end before that save. |
 | 57359aee and 4147418e judge inherited pauses, a recording's holes and a mix's gaps | Too lenient | Stricter |
 | bbd14162 gives the interop tests a lease of 1 s, not 160 ms, and keeps their files in memory, as fc65427c does for the commands' tests | Yes, on a host that stalls: they count takeovers. | Accepted as a change of timing. Phones must outlast a longer silence, and a freeze of 2 s still outlasts the lease. Of these tests, only the browsers' keep the default lease. |

@@ -57,3 +57,8 @@ The lab does not know of these faults, so it counts some bills as wrong and some
 - The audio thread outranks ordinary ones, yet stands nearly as long as they do. My reading is that Go's scheduler hands it to an ordinary thread, or has it wait for one. So starvation that outlasts a listener's patience still ends the call.
 - An address expires from its interface after 3 s of a stall, and is put back at its end.
 - The factors of two and eight were chosen once, and not varied.
+
+## A grantor that has restarted
+
+A grantor took every server that it had never heard for one that is starting, and gave it 2 s, the wait and the slack in a row. In harsh seed 61110354 a member restarted, a server was lost and all machines stood still for 2 s.
+That server's calls were still silent 5 s after the stall. A server that the view shows as steady has started, so it now gets only the longer of the 2 s and the wait.

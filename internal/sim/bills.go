@@ -117,7 +117,7 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 	for i, e := range ends {
 		if e.withCluster { // That is the other end, and stays as long.
 			left, to = append(left, e.left()), append(to, legs[i].to)
-			if !slices.ContainsFunc(ends, j.answeredInVain) {
+			if !slices.ContainsFunc(ends, func(callee *end) bool { return j.answeredInVain(callee, e) }) {
 				from = append(from, legs[i].from)
 			}
 		}
@@ -143,10 +143,11 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 	return call, legs
 }
 
-// answeredInVain reports whether a callee gave up in a fault, without our ACK. It may have been put through in the store.
-func (j *judge) answeredInVain(e *end) bool {
-	_, troubled := j.troubleAt(e, e.left())
-	return !e.Caller && e.Cause == trace.Timeout && troubled && (e.confirmedAt == 0 || e.confirmedAt > e.left())
+// answeredInVain reports whether a callee gave up without our ACK, in a fault that its caller did not outlast. It may have been
+// put through in the store.
+func (j *judge) answeredInVain(e, caller *end) bool {
+	trouble, troubled := j.troubleAt(e, e.left())
+	return !e.Caller && e.Cause == trace.Timeout && troubled && (e.confirmedAt == 0 || e.confirmedAt > e.left()) && caller.left() <= trouble.to+recoveryTime
 }
 
 // endOf returns the answered dialog that a leg bills, if any. A transfer's target that gave up in an outage is rung again
@@ -392,7 +393,11 @@ func (j *judge) knownUntil(e *end, left time.Duration) time.Duration {
 	known := trouble.from
 	for _, in := range j.world.incarnations {
 		// One that was lost before the store had its heartbeat may have stopped at any time since the last.
-		if in.beatAt != 0 && in.beatAt <= trouble.from && in.stoppedBy(min(trouble.to, j.world.now-listenEvery)) && !in.stoppedBy(trouble.from-listenEvery) {
+		served := func(b *blow) bool {
+			return b.struck[e] && slices.Contains(b.nodes, in.node) && b.miss(in.lastSeenAt+listenEvery) == 0
+		}
+		if in.beatAt != 0 && slices.ContainsFunc(j.world.faults.blows, served) &&
+			in.beatAt <= trouble.from && in.stoppedBy(min(trouble.to, j.world.now-listenEvery)) && !in.stoppedBy(trouble.from-listenEvery) {
 			known = min(known, in.beatAt-callstore.HeartbeatEvery/2)
 		}
 	}

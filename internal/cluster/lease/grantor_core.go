@@ -265,7 +265,7 @@ func (c *GrantorCore) witnessed(now clock.Boot) time.Duration {
 // awaitedUntil is when the grantor will have witnessed so long a wait for the server. One that is still starting has
 // the slack besides, since it renews only once its own process has got that far.
 func (c *GrantorCore) awaitedUntil(g *grant, wait time.Duration) clock.Boot {
-	if g.heardAt == 0 {
+	if g.heardAt == 0 && g.server.Standing != cluster.Steady {
 		return g.excusedUntil.Add(wait + c.slack)
 	}
 	return c.witnessedFrom.Add(g.witnessed + wait - c.witnessedBefore)

@@ -72,7 +72,7 @@ func memberCommand(parent *cobra.Command, use, short, method string, done func(a
 		var shown string
 		for {
 			found, err := findMember(ctx, client, name)
-			now := fmt.Sprintf("%s is %s", name, cmp.Or(standing(found), "not a member"))
+			now := fmt.Sprintf("%s is %s", name, cmp.Or(standing(found), "not a member; run `stayline join` on its machine and start it, if that is still to do"))
 			switch {
 			case err == nil && done(found):
 				if found.Role == "" {

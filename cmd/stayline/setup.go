@@ -68,7 +68,11 @@ func initCommand() *cobra.Command {
 
 func printInvitation(cmd *cobra.Command, invitation setup.Invitation) {
 	for _, node := range invitation.Nodes {
-		cmd.PrintErrf("%s is %s, with the service addresses %v\n", node.Name, node.Endpoint.Addr(), node.Addresses.Own)
+		if node.Server {
+			cmd.PrintErrf("%s is %s, with the service addresses %v\n", node.Name, node.Endpoint.Addr(), node.Addresses.Own)
+		} else {
+			cmd.PrintErrf("%s is %s, a member that carries no calls\n", node.Name, node.Endpoint.Addr())
+		}
 	}
 	cmd.PrintErrln("On each machine that has not joined, run `stayline join` and paste this line. It holds the cluster's secret.")
 	fmt.Fprintln(cmd.OutOrStdout(), invitation.Text())
@@ -127,7 +131,7 @@ func joinCommand() *cobra.Command {
 	install := installFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		// Not an argument, which the shell's history and other users' ps would show.
-		cmd.PrintErrln("reading the invitation")
+		cmd.PrintErrln("paste the invitation, and press Enter")
 		line, err := bufio.NewReader(io.LimitReader(cmd.InOrStdin(), 1<<20)).ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err

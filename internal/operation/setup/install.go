@@ -157,7 +157,7 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 			if bgp.Peers = slices.DeleteFunc(slices.Clone(all), func(peer netip.Addr) bool {
 				return !networks[home].Prefix.Contains(peer) && (peer.Is4() || !OnLink(networks, networks[home].Interface, peer))
 			}); len(bgp.Peers) == 0 {
-				return node, fmt.Errorf("none of the routers %v is on this machine's subnet, %s; add its routers to --bgp-peers", all, networks[home].Prefix.Masked())
+				return node, fmt.Errorf("none of the routers %v is on this machine's subnet, %s; run `stayline invite` or `init` again with its routers in --bgp-peers", all, networks[home].Prefix.Masked())
 			}
 		case config.ModeARP:
 			shared := slices.IndexFunc(networks, func(n Network) bool {

@@ -85,7 +85,7 @@ const queueCard = (report, withTenant) => element("section", `queue ${urgency(re
     element("small", "", ...(withTenant ? [link(report.tenant, "wallboard", report.tenant), " "] : []), report.extension)),
   element("dl", "now",
     figure("Waiting", count(report.waiting)), figure("Longest wait", minutes(report.longest_wait_ms)),
-    figure("Agents free", report.agents_in ? `${count(report.agents_free)} of ${count(report.agents_in)}` : "none in", "staff")),
+    figure("Agents free", report.agents_in ? `${count(report.agents_free)} of ${count(report.agents_in)}` : "nobody", "staff")),
   element("dl", "today", ...outcomes.map(([field, name]) => figure(name, count(report[field])))));
 
 /**

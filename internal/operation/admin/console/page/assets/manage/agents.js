@@ -14,7 +14,7 @@ const statuses = {
 };
 
 /** @type {Record<string, string>} */
-const states = { idle: "Free", ringing: "Ringing", busy: "On a call", wrap_up: "Resting after a call", missed: "Missed a call", unavailable: "Not available" };
+const states = { idle: "Free", ringing: "Ringing", busy: "On a call", wrap_up: "Resting after a call", missed: "Missed a call", unavailable: "Not connected, on do-not-disturb or forwarded" };
 
 /** @type {import("./frame.js").Screen} */
 export const agents = {
@@ -32,7 +32,7 @@ export const agents = {
         ["Agent", ({ agent }) => destination().show(agent, context)],
         ["Queues", ({ queues }) => joined(destination(), queues, context, 3)],
         ["Status", ({ status }) => element("span", `pill ${statuses[status].tone}`, statuses[status].label)],
-        ["Now", ({ state }) => states[state] ?? state],
+        ["Now", ({ state, status }) => (state === "idle" && status !== "in" ? "Not offered calls" : (states[state] ?? state))],
         ...(grant.read_only ? [] : [buttons]),
       ],
       empty: () => "There are no agents yet. A phone becomes one when it is added to a queue.",

@@ -11,8 +11,12 @@ const refreshMS = 1000;
 const overdueMS = 2500;
 
 function signOut(why = "") {
+  if (!sessionStorage.getItem("token")) return;
   sessionStorage.clear();
   sessionStorage.setItem("signed out", why);
+  // The reload hangs if the node that served the page has gone.
+  for (const part of ["main", "#tabs", "#health"]) find(part).replaceChildren();
+  find("#who").textContent = "Signed out";
   location.reload();
 }
 

@@ -2102,6 +2102,9 @@ components:
     Site:
       additionalProperties: false
       properties:
+        down:
+          description: All of its nodes are down.
+          type: boolean
         expendable:
           description: The cluster would survive its loss now.
           type: boolean

@@ -53,7 +53,10 @@ func printSites(out io.Writer, sites []api.Site) error {
 	}
 	fmt.Fprintln(out)
 	return printTable(out, "SITE ITS_LOSS PROBLEM", each(sites), func(s api.Site) []any {
-		if s.Expendable {
+		switch {
+		case s.Down:
+			return []any{s.Name, "lost", "all of its nodes are down"}
+		case s.Expendable:
 			return []any{s.Name, "survived", ""}
 		}
 		return []any{s.Name, "not survived", s.Problem}

@@ -150,7 +150,9 @@ func Serve(ctx context.Context, cfg Config) error {
 		})
 	}
 
-	handler, _ := newService(cfg, issued, nodes).routes(newRouter(issued, cfg.Log))
+	all := newService(cfg, issued, nodes)
+	workers.Go(func() { all.status.places.watch(ctx, cfg.View) })
+	handler, _ := all.routes(newRouter(issued, cfg.Log))
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig,

@@ -188,9 +188,10 @@ func pageWithStatus(t *testing.T, status string) page {
 func TestThePageSaysWhetherEachSitesLossWouldBeSurvived(t *testing.T) {
 	p := pageWithStatus(t, `{"majority": true, "trunks": [],
 		"nodes": [{"name": "s1", "server": true, "state": "serving", "site": "east", "rack": "r1", "calls": 12, "registrations": 0, "addresses": []}],
-		"sites": [{"name": "east", "problem": "no server elsewhere takes calls"}, {"name": "west", "expendable": true}]}`)
+		"sites": [{"name": "east", "problem": "no server elsewhere takes calls"}, {"name": "west", "expendable": true}, {"name": "north", "down": true, "expendable": true}]}`)
 	p.shows("#sites tr:nth-child(2)", "east", "12", "not survived", "no server elsewhere")
 	p.shows("#sites tr:nth-child(3) .good", "survived")
+	p.shows("#sites tr:nth-child(4) .bad", "already lost")
 	p.shows("#nodes", "east r1")
 }
 

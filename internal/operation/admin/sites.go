@@ -25,7 +25,8 @@ func sitesOf(view *cluster.View, nodes []api.Node) (sites []api.Site) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		problem := problemWithout(name, view, nodes)
-		sites = append(sites, api.Site{Name: name, Expendable: problem == "", Problem: problem})
+		up := slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Site == name && n.Alive })
+		sites = append(sites, api.Site{Name: name, Down: !up, Expendable: problem == "", Problem: problem})
 	}
 	return sites
 }

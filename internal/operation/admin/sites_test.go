@@ -38,3 +38,22 @@ func TestStatusSaysWhyASitesLossWouldNotBeSurvived(t *testing.T) {
 		}
 	}
 }
+
+func TestALostSiteStaysListed(t *testing.T) {
+	west := api.Node{Name: "s2", Site: "west", Alive: true}
+	var known places
+	known.fill([]api.Node{{Name: "s1", Site: "east", Rack: "r1", Alive: true}, west})
+	for range 2 {
+		nodes := []api.Node{{Name: "s1"}, west}
+		known.fill(nodes)
+		if sites := sitesOf(new(cluster.View), nodes); len(sites) != 2 || !sites[0].Down || sites[1].Down || nodes[0].Rack != "r1" {
+			t.Fatalf("the sites are %+v, of the nodes %+v", sites, nodes)
+		}
+	}
+
+	known.fill([]api.Node{west})
+	namesake := []api.Node{{Name: "s1"}}
+	if known.fill(namesake); namesake[0].Site != "" {
+		t.Errorf("a node that was removed is still in %s", namesake[0].Site)
+	}
+}

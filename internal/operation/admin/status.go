@@ -81,6 +81,7 @@ type statusAPI struct {
 	Leader       func(context.Context) ident.NodeName
 	Members      Members
 	peers        *peers
+	places       places
 }
 
 func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
@@ -110,6 +111,7 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 		asking.Go(func() { refused[i] = errors.Is(s.ask(ctx, &status.Nodes[i]), syscall.ECONNREFUSED) })
 	}
 	asking.Wait()
+	s.places.fill(status.Nodes)
 	working := map[ident.Incarnation]bool{}
 	for i := range status.Nodes {
 		node := &status.Nodes[i]

@@ -36,9 +36,12 @@ func (e *exam) segment() {
 
 func (e *exam) sites() {
 	for _, site := range e.status.Sites {
-		if check := "site " + site.Name; site.Expendable {
+		switch check := "site " + site.Name; {
+		case site.Down:
+			e.note(Warning, check, "it is lost: all of its nodes are down")
+		case site.Expendable:
 			e.note(OK, check, "its loss would be survived")
-		} else {
+		default:
 			e.note(Warning, check, "its loss would not be survived: %s", site.Problem)
 		}
 	}

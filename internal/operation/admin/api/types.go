@@ -38,6 +38,7 @@ type Service struct {
 // Site is a data centre or zone.
 type Site struct {
 	Name       string `json:"name"`
+	Down       bool   `json:"down,omitempty" doc:"All of its nodes are down."`
 	Expendable bool   `json:"expendable" doc:"The cluster would survive its loss now."`
 	Problem    string `json:"problem,omitempty" doc:"Why it would not."`
 }

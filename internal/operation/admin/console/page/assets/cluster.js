@@ -9,7 +9,7 @@ import { showTakeovers } from "./takeovers.js";
  *   incarnation?: number, steady: boolean, calls: number, registrations: number, addresses: string[],
  *   site?: string, rack?: string, inherited?: string[], self?: {lease_ms: number, build: string, serving: boolean, waiting?: string}}} ClusterNode
  * @typedef {{name: string, host: string, state: string, problem?: string, address?: string, owner?: string, epoch: number}} Trunk
- * @typedef {{name: string, expendable: boolean, problem?: string}} Site
+ * @typedef {{name: string, down?: boolean, expendable: boolean, problem?: string}} Site
  * @typedef {{nodes: ClusterNode[], sites?: Site[], trunks: Trunk[], majority: boolean, level: number, troubles?: unknown[], warnings?: string[]}} Status
  * @typedef {import("./api.js").Session} Session
  */
@@ -79,6 +79,12 @@ function showCluster(status, session) {
  */
 const share = (some, all) => (all ? `${some} of ${all}` : "none");
 
+/** @param {Site} site */
+function survival(site) {
+  if (site.down) return element("span", "reason", element("span", "pill bad", "already lost"), " because all of its nodes are down");
+  return site.expendable ? element("span", "pill good", "survived") : element("span", "reason", element("span", "pill bad", "not survived"), ` because ${site.problem}`);
+}
+
 /** @param {Status} status */
 function showSites({ sites = [], nodes }) {
   find("#with-sites").hidden = sites.length === 0;
@@ -87,7 +93,7 @@ function showSites({ sites = [], nodes }) {
     const servers = nodes.filter((node) => node.server && node.site === site.name);
     return [
       element("strong", "", site.name),
-      site.expendable ? element("span", "pill good", "survived") : element("span", "reason", element("span", "pill bad", "not survived"), ` because ${site.problem}`),
+      survival(site),
       String(servers.filter((node) => node.state === "serving").length),
       share(members.filter((node) => node.site === site.name && node.self && !node.self.waiting).length, members.length),
       count(servers.reduce((n, node) => n + node.calls, 0)),

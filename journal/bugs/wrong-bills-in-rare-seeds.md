@@ -1,5 +1,7 @@
 # About one seed in 5,000 gave a wrong bill
 
+**Open** in part: see [what is left](#what-is-left).
+
 **Found by** the simulation at 1048c6f2, in eight seeds that no fix had seen. Fresh seeds and a lab with slow disks then found the others below.
 
 ## The common cause
@@ -81,6 +83,7 @@ Fresh seeds from 61010000 then found these.
 | Seed | Cause | Change |
 |---|---|---|
 | 61052318, 1.5 s short **without a doubt** | A holder kept a callee's 200 for a lost owner, and was drained before there was an heir. The third copy passed for the first. | A datagram counts as late if its address changed hands while its call had no owner. That covers a BYE too. |
+| 62022758, 1.5 s short **without a doubt** | A move lost a copy of a callee's 200 while the owner was deaf. The new holder counted as having missed nothing. | It does not, if the 200 may be a third copy. |
 | Harsh 61010912, 2.7 s short | An anchor's holder came through an outage, and crashed 3 s later. The outage was taken for the moment at which it lost the anchor. | Not if it reported afterwards, and a move followed. |
 | 61037342, 1.1 s short | A server was lost while the store held its heartbeat up. | The judge allows for that. Dating the loss by the call's last save could have made bills too long. |
 | 61049858, 1.4 s short | An election began between a caller's ACK and its save, and the owner crashed. | The judge had looked only for one that began before the ACK. |
@@ -90,5 +93,11 @@ Fresh seeds from 61010000 then found these.
 
 Room seed 20 later showed the first row's cause again. A caller's ACK waited out the saves of a timer and of the transaction that this began, the site was lost, and the bill was 1.4 s short.
 Every step runs the timers, so a timer's own step is now left out when a message is next.
+
+## What is left
+
+- **Harsh 62045843 is 32 s short, without a doubt.** In an outage of 40 s, a phone whose server is dead asks to hold. It stops its audio, and hangs up when that re-INVITE times out. Its anchor survives, and the stop is taken for a hang-up.
+  A stop should be no witness if the end then went unheard for 31.5 s. The judges would have to allow the same doubt for an end that did hang up then.
+- Answered 61010971 has a needless doubt. Those of 0.28 s at its start and 0.75 s at its end add up to over a second.
 
 **Tests.** `TestSeedsThatOnceGaveAShortBill`, `TestSeedsThatOnceGaveANeedlessDoubt`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

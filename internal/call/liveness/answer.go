@@ -79,7 +79,7 @@ func (e *Evidence) allowForDelay() {
 		// The gaps between copies double, and the network may lose one more.
 		reaches := (a.Stream || a.At.Sub(l.To) < min(thirdCopy+3*l.To.Sub(l.From), twoCopies)) && !e.ringing.flushed(l.Outage, a)
 		// A holder that had missed nothing took it in another server's lapse.
-		spared := !a.Late && !a.Stream && (l.To.Sub(a.At) > closeEnough || a.At.Sub(l.From) < closeEnough)
+		spared := !a.Late && !a.MayBeThird && !a.Stream && (l.To.Sub(a.At) > closeEnough || a.At.Sub(l.From) < closeEnough)
 		// A lapse may have been longer than anybody knows, and the callee's audio says that it was.
 		overtaken := a.At.Sub(e.Answer.Shown) > txn.T1 && a.At.Sub(l.To) < twoCopies
 		if l.To.After(e.RangAt) && l.From.Before(a.At) && (reaches && !spared || overtaken) {

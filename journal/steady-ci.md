@@ -82,3 +82,36 @@ A later CI failed on `TestAFlawThatALearnerCopiesIsMendedInBoth`, which had foun
 On a crowded host, the audit's short run failed for two records with 50 ms of `silent_ms` and no fault. A listener had missed 100 ms during both calls, so the records were right. Probably a 30 ms lease had lapsed; the nodes' logs were not kept.
 The rule allowed such silence only if the recorder itself had stalled, but one core can stall alone. It now also allows as much as one of that call's listeners missed, or any listener if nobody talks in it. Silence that nobody heard still fails it.
 A model that had not written the change agreed that the old rule was wrong, and showed that a first version let any call's gap excuse another's record. That is still so for calls without talk, for which the rule is looser than it was.
+
+## Freezing the tests on purpose
+
+CI then failed twice in a row, each time on another test. Its host blocks threads for 60 to 110 ms every two minutes, which busy loops do not imitate.
+So each test ran in a process of its own, and was frozen from one to 25 times a second, for up to 150, 200 or 400 ms: all its processes, one node or phone, or a third of one process's threads.
+A node's warden has to be stopped first, or it sees the stop and surrenders the lease.
+
+| Tests | Runs | Failed |
+|---|---|---|
+| Packages with sockets, processes or the real clock, without the next row. A seventh of the runs had no freezes. | 4,558 | 14, see below |
+| The store's members, the ledger's log and the archive | 512 | 1 |
+| Packages that CI judges under the race detector, without the admin API | 465 | 0 |
+| The admin API and its pages, after their last change | 70 | 0 |
+| The commands, without the lab | 49 | 0 |
+| Upgrades, without the rolls | 8 | 0 |
+| Real phones and carriers, before the relay's fix | 84 | 24, all for [a real bug](bugs/stall-spoils-keys.md) |
+| The same, after it | 67 | 0 |
+
+Six of the 14 compared an older binary with a newer `openapi.yaml`. The other eight ended in the same second without a word, probably by a signal from outside, and each passed its later runs.
+Each of the 11 property tests that draw a seed through rapid passed 20,000 cases, which is 200 runs of CI.
+
+Reading found these, none of which had been seen to fail:
+
+| Tests | They assumed | Now |
+|---|---|---|
+| Real phones and carriers; planted panics | That a lease of 160 ms never lapses, although they count takeovers and judge no speed | The lease is 1 s. A partition lasts from its fence. |
+| Those, and the commands' | That a shared disk is never slow | Their clusters' files are in memory. |
+| The relay's, and the lab's carrier | That no two tests draw one network | They claim it. |
+
+**`TestAReadWaitsForNoFollowersDisk` still assumes that no election falls into its first half second.** It failed once in 43 runs, when the leader was replaced and the election waited for the slow disks. A leader that is silent for 140 ms is rightly replaced.
+That time also paces the members in four other ways, so raising it for the test would change what is tested.
+
+Most interop tests with cases ran one after another. Side by side, twelve at a time, they take 200 s in place of 382. With that, and the races of packages that mostly wait on shared cores, CI took 11 min 26 s in place of 12 min 26 s, in one run each.

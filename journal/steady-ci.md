@@ -91,10 +91,10 @@ A node's warden has to be stopped first, or it sees the stop and surrenders the 
 
 | Tests | Runs | Failed |
 |---|---|---|
-| Packages with sockets, processes or the real clock, without the next row. A seventh of the runs had no freezes. | 4,558 | 14, see below |
+| Packages with sockets, processes or the real clock, without the next row. A seventh of the runs had no freezes. | 4,564 | 14, see below |
 | The store's members, the ledger's log and the archive | 512 | 1 |
 | Packages that CI judges under the race detector, without the admin API | 465 | 0 |
-| The admin API and its pages, after their last change | 70 | 0 |
+| The admin API and its pages, once more | 70 | 0 |
 | The commands, without the lab | 49 | 0 |
 | Upgrades, without the rolls | 8 | 0 |
 | Real phones and carriers, before the relay's fix | 84 | 24, all for [a real bug](bugs/stall-spoils-keys.md) |

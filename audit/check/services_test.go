@@ -107,6 +107,14 @@ func overbilled(moved history.Time) change {
 	})
 }
 
+// flushed has s1 send SIP once more at that time, after a cut from the phones that ends at 25 s.
+func flushed(at history.Time) change {
+	return all(named("cut_off", 22), func(h *history.History) {
+		h.Faults[0].Kind, h.Bursts[1].From, h.Bursts[1].To = history.NoPhones, at-0.5, at
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(at, at), Address: "a", Node: "s1", SIP: true}, history.Burst{Span: span(at+0.01, 40), Address: "a", Node: "s2"})
+	})
+}
+
 var served = visit{1, 1, 8, 0}
 
 func TestEachBreachOfAServiceIsFound(t *testing.T) {
@@ -121,6 +129,7 @@ func TestEachBreachOfAServiceIsFound(t *testing.T) {
 		"P1: audio is back within 5 s":                             {mixed(20, false)},
 		"P1: a browser's audio begins within 5 s":                  {func(h *history.History) { h.Legs[0].Keyed, h.Audio[0].From = 15, 15 }},
 		"P6: a record has the call's length":                       {overbilled(35)},
+		"P3, P8: one node at a time sends from an address":         {flushed(26.2)},
 		"P12: nobody hears a muted party, or a whisper to another": {mixed(15.3, true), all(mixed(15, true), hears(history.FirstVoice, 20.3, 20.3))},
 
 		"P12: no agent is offered two callers":            {queued(served, visit{2, 7, 9, 5000})},
@@ -162,6 +171,7 @@ func TestWhatAServiceMayDoPasses(t *testing.T) {
 	mustPass(t, map[string]change{
 		"an entry that is asked for again": all(script(history.MenuScript), hears(history.FirstMenu, 11, 12), hears(history.SecondMenu, 12, 20), hears(history.EnterAgain, 22, 23)),
 		"a BYE that is lost in a move":     overbilled(39.9),
+		"frames that waited for ARP":       flushed(25.6),
 		"a mix":                            mixed(30, false),
 		"a mute":                           mixed(15.1, true),
 		"a queue":                          queued(served, visit{2, 8, 12, 6000}, visit{4, 0, 10, 6000}),

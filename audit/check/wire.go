@@ -43,7 +43,7 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 		recent := held && burst.From-max(overlap.From, overlap.To) <= 1
 		home := recent && overlap.To == 0 && c.reborn(burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:])
 		switch {
-		case burst.Node == holder:
+		case burst.Node == holder, c.waitedForARP(burst):
 		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, overlap.From):
 			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
 		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}) || c.resigned(holder, since, bursts[i:]):
@@ -58,6 +58,15 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 		}
 	}
 	return longest
+}
+
+// waitedForARP reports whether a burst is what a node's kernel had kept while it was cut off from the phones. That leaves all at once,
+// at its next request for their MAC addresses, though the address may have moved on.
+func (c *checker) waitedForARP(burst history.Burst) bool {
+	const askEvery, atOnce = 1.1, 0.005
+	return burst.To-burst.From < atOnce && slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
+		return f.Kind == history.NoPhones && slices.Contains(f.Nodes, burst.Node) && f.To < burst.From && burst.From < f.To+askEvery
+	})
 }
 
 // leaseAt is the lease that the status last showed for a server before that time.

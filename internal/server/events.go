@@ -32,6 +32,7 @@ func (s *Server) SetView(view *cluster.View) {
 	s.keeper.NoteView()
 	s.reach.NoteView()
 	s.links.NoteView()
+	s.mover.NoteView()
 	s.router.NoteView(before)
 	s.reconcile()
 	s.owner.Repair(before)

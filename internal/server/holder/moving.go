@@ -33,6 +33,8 @@ type Mover struct {
 
 	departures map[netip.Addr]*departure
 	sentHomeAt time.Time
+	// wereCutOff are the nodes whose ends fell silent, and that have not been steady since.
+	wereCutOff map[ident.NodeName]bool
 	// invites are those that are unanswered on flows that a move would cut: those of a fixed address, and connections
 	// that cannot move. Many phones give such an INVITE up, so the move waits for a lull.
 	invites map[connectedCall]time.Time
@@ -45,7 +47,21 @@ type departure struct {
 
 // NewMover returns the Mover of the given addresses. Where there are no sockets, connections is nil.
 func NewMover(addresses *Addresses, connections Connections) *Mover {
-	return &Mover{Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]time.Time{}}
+	return &Mover{
+		Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]time.Time{},
+		wereCutOff: map[ident.NodeName]bool{},
+	}
+}
+
+// NoteView must be given each view, since a node's next incarnation does not say that the last was cut off.
+func (m *Mover) NoteView() {
+	for _, server := range m.View.SortedServers() {
+		if server.Ends.Silent() {
+			m.wereCutOff[server.Name] = true
+		} else if server.Standing == cluster.Steady {
+			delete(m.wereCutOff, server.Name)
+		}
+	}
 }
 
 // SendHome gives inherited addresses back to the servers that brought them. With keepWorking, it gives only those that
@@ -53,6 +69,10 @@ func NewMover(addresses *Addresses, connections Connections) *Mover {
 func (m *Mover) SendHome(keepWorking bool) {
 	home := func(address cluster.Address) ident.Incarnation {
 		inc, _ := m.Plan.Home(address)
+		untried := m.View.Servers[inc].Standing == cluster.OnProbation && m.wereCutOff[address.Home]
+		if untried && !address.Fixed && m.View.Servers[m.Self].Standing == cluster.OnProbation { // The plan ranks the two alike.
+			return 0
+		}
 		return inc
 	}
 	if m.MoveOne(home, func(ip netip.Addr) bool { return !keepWorking && m.Now().Sub(m.sentHomeAt) >= moveEvery && m.Lull(ip) }) {

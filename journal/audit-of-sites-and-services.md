@@ -36,6 +36,7 @@ The same tones stand for greetings and prompts, so a caller acts on what it hear
 |---|---|
 | A BYE behind a late answer on a connection was billed up to 11 s late, with no doubt. | [Fixed](bugs/history-bye-behind-late-answer-billed.md) |
 | A hang-up at a server that was cut off and drained was billed 1.4 s short, with no doubt. | [Fixed](bugs/history-cut-off-and-drained-bills-short.md) |
+| While no server was steady, one that had been replaced for a lost uplink got its addresses back after 1 s, and not 20 s. Its calls were silent for another second. | Fixed. The plan ranks all servers on probation alike, so the holder now remembers which were cut off. Making every address wait for a steady home would have delayed each full restart too. |
 
 These leads were not repeated:
 
@@ -48,6 +49,8 @@ These leads were not repeated:
 
 - A muted party hears a prompt, and is out of the mix for as long. That counted as silence, so the script now waits for the prompt.
 - A browser's handshake, and the save of an agent's answer, counted as a drain's gap. Audio that has not begun has none. The handshake now has P1's 5 s, and an agent's talk begins at its ACK.
+- A server's kernel kept SIP while ARP went unanswered in a cut from the phones, and sent it 1 s after the address had moved on. That counted as a second sender for the next 20 s.
+- A site's freeze was dated before its second server had the signal. That server was in a planned handover, and seemed to send for 0.1 s after it was frozen.
 - The browser began ICE while it still rang.
 - A consultation was taken to last until its BYE arrived, though a cut had held that back after the transfer.
 - The audit allowed a bill 0.2 s away from faults, which is stricter than P6. With sites it now adds eight round trips. It allows P6's 1 s where an address goes home, since two BYEs lost their first copy in such moves of 70 and 150 ms.
@@ -59,7 +62,7 @@ routed networks, hooks and late offers. The audit also lacks its forwards, PRACK
 
 ## The runs
 
-All had `--sites 20ms --phones 120`, and all but the first `--services`. The five nodes, the line and the phones shared four cores, on a machine whose load average was between 35 and 120 unless the table says otherwise.
+All had `--sites 20ms --phones 120`, and all but the first `--services`. The five nodes, the line and the phones shared four cores, on a machine whose load average was between 16 and 120.
 The promises assume idle cores, so gaps under load are leads only.
 
 | Seed | Calls a second | Faults | Calls | Failed on |
@@ -69,3 +72,8 @@ The promises assume idle cores, so gaps under load are leads only.
 | 3 | 6 | 16 | 1,972 | Both finds; the prompt of a mute; handshakes and answers in drains; one carrier's leg with a needless doubt, not traced |
 | 4 | 4 | 13 | 1,927 | Handshakes; five bills that were 0.2 to 0.9 s off |
 | 811 | 4 | 18 | 1,469 | In a surge of 1,000 calls a second, five gaps of 219 to 260 ms and the second re-INVITE |
+| 12163 | 4 | 5 | 1,369 | The third find; the frames that waited for ARP |
+| 1537 | 4 | 14 | 1,251 | The third find |
+| 1537, with all three fixes | 4 | 13 | 1,200 | The date of a site's freeze. In one second 24 phones registered, where the limit is 23 and the mean was 10. Each was due then, so this is probably chance. |
+
+No run was clean, and none broke a rule of P12. No run drew `pair-cut`, `blocked-port`, `new-secret`, `cascade`, a surge alone or the loss of one log alone.

@@ -194,6 +194,9 @@ func (s *strike) duringSurge(fault func() error) error {
 func (s *strike) freeze(least, most time.Duration, everything bool) error {
 	s.fault.Kind = history.Freeze
 	err := s.each(func(n *node) error { return n.signal(syscall.SIGSTOP, everything) })
+	if len(s.victims) > 1 { // the last has been running, and rightly sending, until now
+		s.fault.From = history.Now()
+	}
 	s.wait(least, most)
 	return errors.Join(err, s.each(func(n *node) error { return n.signal(syscall.SIGCONT, everything) }))
 }

@@ -47,6 +47,8 @@ func TestTalkingEndWhoseAnchorListensThroughAnOutageIsBilledWithoutDoubt(t *test
 // Its audio stops with its re-INVITE, which it gives up after 32 s.
 func TestEndThatAsksToHoldInALongOutageIsNotTakenToHaveLeftThen(t *testing.T) {
 	replaySeeds(t, DrawSilent, map[string][]uint64{"its last packet passed for its leaving": {41001805}})
+	replaySeeds(t, DrawHarsh, map[string][]uint64{"no copy of the re-INVITE reached a server": {62045843}})
+	replaySeeds(t, DrawSilent, map[string][]uint64{"an end whose BYE no server kept looked the same": {70000907, 70002662}})
 }
 
 // A server cannot tell such a BYE from one that it finds in its socket after a freeze.

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/lab/trace"
 	"stayline/internal/records"
+	"stayline/internal/sip/txn"
 )
 
 // answerWitnessed reports whether the cluster can know when the end's call began.
@@ -38,7 +39,7 @@ func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
 	if (e.sentBye() || e.Cause == trace.RemoteBye) && !j.disturbedIn(e, around) {
 		return true
 	}
-	if j.passesForCut(e) {
+	if j.passesForCut(e) || j.passesForHold(e) {
 		return false
 	}
 	for _, in := range j.world.incarnations {
@@ -68,6 +69,17 @@ func (j *judge) passesForCut(e *end) bool {
 	w := j.world
 	return slices.ContainsFunc(w.faults.blows, func(b *blow) bool { return (b.from - e.left()).Abs() < billingError }) ||
 		slices.ContainsFunc(w.street.ends, func(other *end) bool { return other != e && (other.left()-e.left()).Abs() <= listenEvery })
+}
+
+// passesForHold reports whether the end left in trouble that outlasted every copy of a request, and no server kept its BYE
+// through that. The cluster gets the same from one that asks to hold then, and hangs up when its re-INVITE times out.
+func (j *judge) passesForHold(e *end) bool {
+	trouble, found := j.troubleAt(e, e.left())
+	lastCopy := e.left() + txn.Timeout - txn.T1
+	kept := func(r reading) bool {
+		return r.at < lastCopy && !r.by.stoppedBy(min(trouble.to, j.world.now-listenEvery))
+	}
+	return found && trouble.to > lastCopy && !slices.ContainsFunc(j.readings[readingKey{e.DialogID(), "BYE"}], kept)
 }
 
 // disturbedIn is troubleIn, and counts a server's taking itself to be cut off as a fault of ours, even if it is mistaken.

@@ -94,10 +94,16 @@ Fresh seeds from 61010000 then found these.
 Room seed 20 later showed the first row's cause again. A caller's ACK waited out the saves of a timer and of the transaction that this began, the site was lost, and the bill was 1.4 s short.
 Every step runs the timers, so a timer's own step is now left out when a message is next.
 
+## A hold that nobody heard
+
+Harsh 62045843 was 32 s short, **without a doubt**. In an outage of 40 s, a phone whose server was dead asked to hold. It stopped its audio, and hung up when that re-INVITE timed out. Its anchor survived, and the stop was taken for a hang-up.
+A stop is now no witness if the end then went unheard for 31.5 s, which is when the last copy of a request leaves. The bill is the same, and its doubt reaches to the first sign that the end had gone.
+
+The price is the same doubt for an end that did hang up then, if no server kept its BYE. That was so in 3 of 3,000 silent seeds (70000907, 70002334 and 70002662) and in none of 7,200 harsh ones. The judge allows just that case.
+I did not doubt every stop while the end's own server is dead. An end that holds and stays is asked after a shorter outage, and answers. One that holds and then hangs up by hand in it looks like one that mutes and does so, which is a [known error](../../docs/reference/call-records.md#known-errors).
+
 ## What is left
 
-- **Harsh 62045843 is 32 s short, without a doubt.** In an outage of 40 s, a phone whose server is dead asks to hold. It stops its audio, and hangs up when that re-INVITE times out. Its anchor survives, and the stop is taken for a hang-up.
-  A stop should be no witness if the end then went unheard for 31.5 s. The judges would have to allow the same doubt for an end that did hang up then.
 - Answered 61010971 has a needless doubt. Those of 0.28 s at its start and 0.75 s at its end add up to over a second.
 
-**Tests.** `TestSeedsThatOnceGaveAShortBill`, `TestSeedsThatOnceGaveANeedlessDoubt`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.
+**Tests.** `TestEndThatAsksToHoldInALongOutageIsNotTakenToHaveLeftThen`, `TestSeedsThatOnceGaveAShortBill`, `TestSeedsThatOnceGaveANeedlessDoubt`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

@@ -75,13 +75,28 @@ func (e *Evidence) end() Moment {
 	if e.found(saidBye) { // Else it may have gone without a word.
 		raise(&m.Earliest, e.presumed())
 	}
-	// An end that has never paused left when an anchor that was listening had its last packet, unless it asked to hold
-	// then or later.
-	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && m.Earliest.Sub(stop) < closeEnough && stop.Sub(e.requestedAt) > closeEnough {
+	// An end that has never paused left when an anchor that was listening had its last packet, unless that was for a hold.
+	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(stop) {
 		lower(&m.Latest, txn.Latest(stop.Add(lastPacketError), m.At))
 	}
 	lower(&m.Earliest, m.At)
 	return m
+}
+
+// mayHaveHeld reports whether the end may have stopped its audio to ask for a hold. Either a request came then or later,
+// or the end was unheard for as long as it repeats one, after which it hangs up (RFC 3261 §14.1).
+func (e *Evidence) mayHaveHeld(stop time.Time) bool {
+	lastCopy := stop.Add(txn.Timeout - txn.T1)
+	switch {
+	case stop.Sub(e.requestedAt) <= closeEnough:
+		return true
+	case e.found(saidBye):
+		return txn.Latest(e.ByeAt, e.GoneBy).After(lastCopy)
+	case !e.UnheardThrough(Outage{stop.Add(datingError), stop}):
+		return false
+	}
+	// A connection may go on backing off long after the fault.
+	return e.Back().After(lastCopy) || !e.found(wordless) && txn.Latest(e.GoneBy, e.bye.disownedAt).After(lastCopy)
 }
 
 // Known returns the last time at which the end is known to have been in the call, leaving out the presumption that

@@ -260,3 +260,31 @@ func TestByeThatFollowsA481IsNoFirstCopy(t *testing.T) {
 		t.Errorf("it is billed until %v", s.Bill().End.At.Sub(start))
 	}
 }
+
+// The end's audio stops at 25 s, at an anchor that listens throughout. A re-INVITE from then is given up at 57 s.
+func TestStopIsNoWitnessIfAHoldMayHaveTimedOutUnheard(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		back    float64
+		doubted bool
+		tell    func(s *story)
+	}{
+		{"it knows no dialog after a long outage", 60, true, func(s *story) { s.clear(60); s.Disowned(at(60)) }},
+		{"the same, though the other end left early", 60, true, func(s *story) { s.clear(40); s.Disowned(at(60)) }},
+		{"its BYE follows a long outage", 60, true, func(s *story) { s.bye(60.5, true) }},
+		{"its connection outwaits a shorter one", 45, true, func(s *story) { s.byeOnConnection(70, Outage{at(20), at(45)}) }},
+		{"it knows no dialog before the timeout", 55, false, func(s *story) { s.clear(55); s.Disowned(at(55)) }},
+		{"a server had its BYE before the timeout", 60, false, func(s *story) { s.bye(40, true) }},
+	} {
+		s := &story{Watch: new(NewWatch(start))}
+		s.CalleeAnswered(start)
+		s.ExpectAudio(true, start)
+		s.audio(19, 19)
+		s.outage(20, c.back)
+		c.tell(s)
+		s.Report(media.Report{At: at(71), Heard: true, Quiet: 46 * time.Second, Began: 71 * time.Second, Listened: 71 * time.Second})
+		if bill := s.Bill(); !bill.End.At.Equal(at(25)) || bill.End.Latest.Equal(s.GoneBy) != c.doubted || bill.Doubt() > 0 != c.doubted {
+			t.Errorf("%s: it is billed %v with a doubt of %v", c.name, bill.Length(), bill.Doubt())
+		}
+	}
+}

@@ -75,5 +75,6 @@ The promises assume idle cores, so gaps under load are leads only.
 | 12163 | 4 | 5 | 1,369 | The third find; the frames that waited for ARP |
 | 1537 | 4 | 14 | 1,251 | The third find |
 | 1537, with all three fixes | 4 | 13 | 1,200 | The date of a site's freeze. In one second 24 phones registered, where the limit is 23 and the mean was 10. Each was due then, so this is probably chance. |
+| 6072, with all three fixes | 4 | 6 | 653 | Nothing |
 
-No run was clean, and none broke a rule of P12. No run drew `pair-cut`, `blocked-port`, `new-secret`, `cascade`, a surge alone or the loss of one log alone.
+Only the last run was clean, and it lasted 65 s. None broke a rule of P12. No run drew `pair-cut`, `blocked-port`, `new-secret`, `cascade`, a surge alone or the loss of one log alone.

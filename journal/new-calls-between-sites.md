@@ -60,7 +60,24 @@ Connections stand still from the holder's last mark until the store names the he
 They were changed together. An adoption after a server's loss then took 275 to 469 ms, where it had taken 426 to 462, and the wait after a move home 305 to 464 ms. The fix of that bug has since put a round trip back.
 What is left is three round trips to the far backups, two of them for a new connection, one or more to fill the first backup, and a write. Spare connections between all servers would save two. They were not built, since a large cluster would keep thousands.
 
+## At a quarter of the target's size
+
+`sites-quarter` has failed all of its four runs with these changes. In three the lab ran 219 to 752 ms late, and no call was lost. Their medians to ringing were 166, 173 and 180 ms, and the last slow call began 1.5 to 2.0 s after the site's loss, which misses 1 s.
+The survivors had listed the lost calls only after 1.0 s. In the fourth the host took the cores away and the lab ran 11 s late. It lost 191 calls, which was not traced. Only the logs of seed 18461 were read.
+
+| What failed there | What the logs show |
+|---|---|
+| Silences of 607 to 1,026 ms at the site's loss, against a 99th percentile of 243; gaps of up to 546 ms in the drain | Each was the first audio of a call that had just been answered, mostly from one carrier. Such calls begin 160 to 240 ms late without any fault. We take them for late offers, whose answer comes in the ACK and is saved before the audio starts. |
+| A silence of 992 ms at the server's loss | The lab ran over 500 ms late in the same seconds. Not traced. |
+| 13 stale packets | Eleven came within 62 ms, while their address moved just after a stall of the whole machine. Most were under 200 ms old, so a packet from 200 ms later can have overtaken them only if the sender was late too. Not proved. |
+| A needless doubt of 1.5 s in a bill | The caller's 200 waited 1.2 s while its address went home. The heir took 750 ms to name a backup there. Two other runs had one such bill each. |
+
+In a drain such an ACK also waited for the call's offer and its claim. A call that expects an answer in an ACK is now handed over only after it, or after 300 ms and three round trips.
+In the simulation its audio began up to 560 ms after the 200 before, and within 280 ms now. The lab has not measured that at this size.
+The save itself remains, and is more than the drain's target of 100 ms. Starting the audio before it would break the rule that nothing leaves before the store has it, and was not tried.
+
 ## The silence at one server's loss
 
-One run had 639 ms and the move, against a target of 300. In twelve losses of a server or a site, the report came 19 to 47 ms after the length of the victim's lease, and the worst silence was at most 80 ms more and the move.
-So there is no round trip left to remove, and all that varies is the lease. That was 147 to 211 ms in those runs, and 640 in the bad one, whose machine had just stalled. A lease that did not follow stalls [would have healthy servers replaced](lease-length.md), so it stays.
+One run had 639 ms and the move, against a target of 300. In the first twelve losses of a server or a site, the report came 19 to 47 ms after the length of the victim's lease, and the worst silence was at most 80 ms more and the move.
+So there is no round trip left to remove, and it is mostly the lease that varies. That was 147 to 211 ms in those runs, and 640 in the bad one, whose machine had just stalled. A lease that did not follow stalls [would have healthy servers replaced](lease-length.md), so it stays.
+Of [the nine losses of a server](sites.md#every-layout-on-three-seeds), one was over the target, with 362 ms and a lease of 253. One loss of a site took 458 ms with a lease of 176, and was not traced.

@@ -62,6 +62,34 @@ The two starved runs replaced healthy servers, let stale audio through and refus
 Every survivor's lease then lapsed about once a second. The buffer now has room for 300 such queues. A socket for each peer would need no guess at a size, but a grantor would have one for each server.
 `sites-dead-members-choke-leases` had 10 lapses and 11,000 refused sends at each server before. It had none of either in three runs since. The first run with the fix had 2 lapses; its sends were not counted, and it was not traced.
 
+## Every layout on three seeds
+
+Each small scenario ran on three new seeds, from 7301 to 7404, and all 36 runs passed. Seven ran on builds from 55e0b9d7 to f6188610, and the rest on 87de3400 just before its last rebase.
+Up to three ran at a time on 10 cores, at a load of 37 to 119. The silences include 100 ms for the address's move, except with BGP.
+
+| Scenario | Fault | Worst silence, ms | Start of the last slow or refused call, ms |
+|---|---|---|---|
+| `sites-bgp` | site | 224; 227; 243 | 0; 0; 0 |
+| `sites-bgp` | link | 548; 590; 728 | 0; 0; 0 |
+| `sites-cut-and-drain` | link | 668; 692; 754 | 5,140; 0; 0 |
+| `sites-cut-and-drain` | drain | 1,916; 2,049; 1,427 | 0; 5,621; 0 |
+| `sites-cut-and-loss` | link | 768; 656; 1,058 | 0; 0; 0 |
+| `sites-cut-and-loss` | server | 362; 323; 400 | 0; 0; 0 |
+| `sites-flapping-link` | link | 1,441; 818; 242 | 694; 4,998; 0 |
+| `sites-lossy-link` | link | 286; 288; 251 | 6,497; 1,404; 0 |
+| `sites-one-way-link` | link | 647; 733; 792 | 0; 0; 7,708 |
+| `sites-pair-cut` | pair | 421; 286; 346 | 0; 0; 7,036 |
+| `sites-segment` | server | 344; 462; 362 | 0; 0; 0 |
+| `sites-segment` | site | 306; 558; 349 | 0; 0; 0 |
+| `sites-subnets` | server | 361; 363; 376 | 0; 0; 0 |
+| `sites-subnets` | site | 1,041; 1,360; 1,237 | 12,607; 12,678; 12,457 |
+| `sites-subnets-cut` | link | 396; 397; 398 | 0; 0; 0 |
+| `sites-uplink` | uplink | 951; 1,134; 1,274 | 24,775; 0; 0 |
+| `sites-uplinks-in-turn` | uplink | 2,224; 2,708; 1,986 | 7,483; 7,454; 7,336 |
+
+Their medians from dialling to ringing were 133 to 287 ms, and under 200 in 22 runs.
+Beside them `sites-noisy-link` fenced nobody and had no election in 23 minutes. It was then stopped, so it has no verdict, and 30 minutes remain to be shown.
+
 ## Leads
 
 - A drain's gap was 20 ms and two detours of a round trip each. [Permits](far-moves.md) have ended those.

@@ -142,6 +142,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 ## Speed and size
 
 - [baseline](baseline.md): The commit against which later ones were measured.
+- [past-runs](past-runs.md): The measurements of earlier commits, the failed runs too.
 - [call-rate](call-rate.md): The first measurements of calls a second.
 - [store-throughput](store-throughput.md): Where etcd's time goes.
 - [store-at-size](store-at-size.md): The limits of etcd's one apply loop.

@@ -72,7 +72,7 @@ and `user_canceled` ended the connection. After those, 57,000 inputs found none.
 
 ## Result
 
-[Performance](../docs/performance.md#connections) has the figures. Every called phone rang and no connection was reset. Two aims were missed. In one run of three, phones in a call took 149 ms, when the whole takeover was slow.
+[Performance](past-runs.md#connections) has the figures. Every called phone rang and no connection was reset. Two aims were missed. In one run of three, phones in a call took 149 ms, when the whole takeover was slow.
 And a mark takes 2 to 4 ms at p99, against the aim of 1. Its median is under 0.5 ms, so the tail is probably the wait for a core at two servers on one busy machine. [The review](review-of-adoption.md#why-a-mark-is-slow-at-p99) bears that out. It has not been measured on separate machines.
 
 ## Left as it is

@@ -156,6 +156,6 @@ carrying out effects, opening anchors, tracing what is sent, and building the le
 
 ## Beside the tuned rival
 
-The benchmark's phones now read SIP by themselves, and the rival runs as it is fastest: a server on each core, with the tenants dealt evenly. [The figures](../docs/performance.md#calls-a-second-beside-the-tuned-rival) put us at a fifth to a quarter of it at a p99 of 100 ms, and at up to a half at 500.
+The benchmark's phones now read SIP by themselves, and the rival runs as it is fastest: a server on each core, with the tenants dealt evenly. [The figures](past-runs.md#calls-a-second-beside-the-tuned-rival) put us at a fifth to a quarter of it at a p99 of 100 ms, and at up to a half at 500.
 The new parsers, the encoder, the ring's filter and the pacing together save about 10% of a call's CPU at equal rates against fcf2955, with the standbys and the new features paid for.
 At 500 calls a second the three nodes already use 3 of their 6 cores, so much of the cost is for each wake-up and not for each call.

@@ -30,7 +30,7 @@ CSeq and the document's version rise by 65,536 for each epoch of the address, as
 
 ## What was measured
 
-[Performance](../docs/performance.md#lamps) has the runs. Undisturbed, the p99 is a quarter of the aim. Through a loss it is about 1.3 s, because the heir waits 0.3 s and then reads
+[Performance](past-runs.md#lamps) has the runs. Undisturbed, the p99 is a quarter of the aim. Through a loss it is about 1.3 s, because the heir waits 0.3 s and then reads
 some 67,000 subscriptions, 500 at a time, and can tell none of them before it has read it. Reading faster would compete with the calls' claims. It was not tried.
 
 The worst silence was higher with lamps than without. The first guess was the benchmark's own collector, but switching that off left 78 to 186 ms against 63. Four more runs noted when

@@ -1,6 +1,6 @@
 # What limits the rate once calls are in the ledger
 
-[The figures and the method](../docs/performance.md#calls-a-second-on-separate-machines) are in the manual. These are the bottlenecks in the order in which we met them. Unless it says otherwise, each figure is from one run
+[The figures and the method](past-runs.md#calls-a-second-on-separate-machines) are in the manual. These are the bottlenecks in the order in which we met them. Unless it says otherwise, each figure is from one run
 on virtual machines whose speeds differ and change, so small differences mean nothing.
 
 ## The busy trunk's server

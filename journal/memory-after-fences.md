@@ -22,7 +22,7 @@ registration, hours for a call's longest length.
 | A heap of our own in the loop, with one runtime timer | Frees everything with the loop, but is more code to do what the runtime does. |
 | **The loop keeps the set of its pending timers, and fires them all as it ends** | Chosen. Their functions are dropped like anything else that is posted to an ended loop. |
 
-The set also replaced the flag by which a cancelled timer was kept from running. [Performance](../docs/performance.md#memory) has the hour with the fix.
+The set also replaced the flag by which a cancelled timer was kept from running. [Performance](past-runs.md#memory) has the hour with the fix.
 
 ## The peak
 

@@ -4,7 +4,7 @@
 
 The ledger, the 30 ms lease, the adoption of connections, the rules for bad links and the billing rule had each passed their own tests. Most scenarios had not run on all of
 them together. Each was run with a fresh seed, whole inside one 8-core virtual machine. Scenarios for 32 cores ran with a fifth of their phones and calls, on 5 servers.
-[Performance](../docs/performance.md#the-other-scenarios) has the results.
+[Performance](past-runs.md#the-other-scenarios) has the results.
 
 ## A server that is cut off from its phones came back after 2 s
 

@@ -38,7 +38,7 @@ Each tenant therefore has a fraction of its INVITEs challenged, and only signed 
 
 ## Results
 
-The current figures are in [Performance](../docs/performance.md#overload). Three earlier runs of 15 s, alone on the machine and before the bound of 50 ms, offered three times 1,800 to 2,200 calls a second:
+The current figures are in [Performance](past-runs.md#overload). Three earlier runs of 15 s, alone on the machine and before the bound of 50 ms, offered three times 1,800 to 2,200 calls a second:
 
 | Excess from | Set up, of the best rate | Set-up p99, ms | Refused within 100 ms |
 |---|---|---|---|

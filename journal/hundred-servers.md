@@ -30,11 +30,27 @@ Each is one run, on 32 cores.
 |---|---|---|
 | `hundred-servers` | The first six changes | **Did not start.** All had their leases within 22 s. After 45 s half the machine was idle. Then it relapsed. Six servers were fenced, and the lab gave up at two minutes. |
 | `crowded-machine` | Those and the last | **Every `pass` figure met**; `not_run` for its sampled audio. Up and provisioned in 25 s. None of 22,250 calls lost, no false takeover, and the lost server's calls were silent for 228 ms at worst. Two goals missed: bystanders' gaps of 195 ms, and a set-up p99 of 508 ms. |
+| `hundred-servers` | All ten | **Started, in about 50 s, and failed after its fault.** Three servers were fenced in the start and four after the fault. No call lost; 38 phones unreachable and 20 wrong refusals. The lab ran 10 s late. |
+| `hundred-servers`, profiled through the fault | All ten | **Started, in about 12 s, and failed after its fault.** 38 false takeovers, 2 saved calls lost, 23 wrong bills (up to 23 s short), silence of 8.3 s, 82 phones unreachable, 39 wrong refusals and 3 wrong re-INVITEs. The lab ran 13 s late. |
 
 `crowded-machine` was not run just before these changes, so the credit may belong to [the rules for common stalls](common-stalls.md).
 
 The relapse began 2 s after two fenced servers became steady again, which is how long a new choice of standbys must stand. The part of the root's log that was kept names a server's entry 44,685 times and a record of standbys 25,005 times,
 and a write names its key at least twice. That led to the last four changes.
+
+## What is left
+
+The start is mended, and the scenario is still **missed**. With its 500 calls the cluster takes 70% of the machine. One loss costs every survivor some work, which is little on its own machine and here fills the rest at once.
+Wardens are then late, more servers are reported, and each report costs all the others the same again. The profile of 9 s of that, in shares of the whole machine, which overlap:
+
+| Share | What | What to try |
+|---|---|---|
+| 15% | The relay builds the routes of all 400 addresses again for each loan, lapse and view. Nearly half is the table of the cluster's own ports. | Keep what has not changed. |
+| 11% | Every survivor makes several plans for each report, and again whenever it is repeated. Most of that lists the able heirs anew for each address. | Plan once for each view and set of suspects. |
+| 15% | The kernel hands out fresh pages, which is dear on this virtual machine. | The two above allocate much. |
+| 19% and 16% | Audio with its probes; wardens and grantors | |
+
+Neither change was built. I did not trace why real-time wardens lost their leases, or why the rules for common stalls did not hold the fences back.
 
 ## Wrong guesses
 

@@ -168,3 +168,27 @@ Seed 31034736 left the open tests without joining the fixed ones, since it now p
 
 The same reading found a crash in 27b22bc8. Between sites, a call placed through the API went by the nearest member's copy of its phone. If that was stale, the call began again from an INVITE that it never had.
 Such calls now wait for the leader's look-up. Keeping their first event would have saved a round trip, but they are rare. `TestACallIsPlacedThoughTheNearestMemberIsBehind` failed before the fix.
+
+## From f6188610 to d091e821, and two later changes to the judge of bills
+
+A model that wrote none of these changes read them, and some earlier ones that the last section leaves out. It ran only the tests of `audit/check`.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| 592bc898 narrows the excuses for an agent who answered in vain and for a heartbeat that was held up | Too lenient | Stricter. These are the two repairs that the last section describes. |
+| e5ee72ad allows a doubt for an end that left in trouble which lasted 31.5 s more, if no server kept its BYE | Yes. The cluster sees the same from an end that asks to hold and times out, whose bill had been short with no doubt. | **Slightly weaker**, and right. |
+| A later copy of an INVITE no longer proves that a vanished end was still there | Yes. A transaction repeats its request after the end has left. | **Slightly weaker**, and right. Only the shortest bill allowed changes. |
+| A cancelled callee that was never bridged need not be billed, whichever side sent the BYE | Yes. One rule forbade any bill for that leg, and another required one. | As strict |
+| 77e59eef holds bills between sites to 0.2 s and eight round trips, and ends a call at its REFER only if the fault came later | Too lenient | Stricter. Near the move of any address, not only the call's own, 1 s is still allowed. |
+| 776720bd lets a former holder send a burst of under 5 ms in the 1.1 s after its cut from the phones | Partly. The server wrote that SIP while it held the address, but it does reach the wire late. | It was **weaker**, since it also excused audio, which [the gate must drop](bugs/audio-waits-for-arp.md). The burst must now have SIP, and a doctored history of audio alone fails. Audio in the same burst as SIP still passes. |
+| 95bb0bca dates the freeze of several nodes from the last signal | Yes. The last node was rightly sending until then. | As strict. Nothing changes for one victim. |
+| 80af1107 gives a browser's first audio 5 s, also in a drain | There was no rule for browsers. | Accepted for a gap that begins before the handshake ends. The limit is loose where there is no fault. |
+| 5750d9b2 gives one script fixed addresses, and another G.729 in place of PCMA | Yes. Neither reached its trigger any more. | The assertions are the same. Neither new form was run against a build that has its bug. |
+| 61f4f50c has the call benchmark count inexact lengths apart from wrong records | No | As strict. Either kind is still an error. |
+| fc65427c and 93d30e79 claim loopback networks that were chosen at random, and the first keeps files in memory | Yes. Two tests could choose one network. | No assertion changed. The commands' tests no longer meet a slow disk. |
+| d2c35da1 has the meter's tests probe through a round of one link | The interface changed. | As strict |
+| 93777232, 435237f0, 02965db2, 495a71ac and de8ffd5b expect new columns or add cases, and eb724aba adds a seed | No | As strict or stricter |
+
+The same reading covered the product's changes in that range, and found no way to two owners, a panic or an unbounded queue. It left one lead, which was not run.
+`withoutCutSubnets` blames nobody when all links between two subnets are bad, even where no member then carries the calls: below level 2, without names for the sites, when every member runs a server,
+or when the links are lossy and not silent. So a subnet's only server is no longer replaced for its own bad link. Replacing it would strand its addresses, so neither choice is free.

@@ -129,7 +129,7 @@ func TestEachBreachOfAServiceIsFound(t *testing.T) {
 		"P1: audio is back within 5 s":                             {mixed(20, false)},
 		"P1: a browser's audio begins within 5 s":                  {func(h *history.History) { h.Legs[0].Keyed, h.Audio[0].From = 15, 15 }},
 		"P6: a record has the call's length":                       {overbilled(35)},
-		"P3, P8: one node at a time sends from an address":         {flushed(26.2)},
+		"P3, P8: one node at a time sends from an address":         {flushed(26.2), all(flushed(25.6), func(h *history.History) { h.Bursts[len(h.Bursts)-2].SIP = false })},
 		"P12: nobody hears a muted party, or a whisper to another": {mixed(15.3, true), all(mixed(15, true), hears(history.FirstVoice, 20.3, 20.3))},
 
 		"P12: no agent is offered two callers":            {queued(served, visit{2, 7, 9, 5000})},

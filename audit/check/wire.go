@@ -60,11 +60,11 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 	return longest
 }
 
-// waitedForARP reports whether a burst is what a node's kernel had kept while it was cut off from the phones. That leaves all at once,
-// at its next request for their MAC addresses, though the address may have moved on.
+// waitedForARP reports whether a burst is SIP that a node's kernel had kept while it was cut off from the phones. That leaves all at once,
+// at its next request for their MAC addresses, though the address may have moved on. The gate must drop audio that has waited.
 func (c *checker) waitedForARP(burst history.Burst) bool {
 	const askEvery, atOnce = 1.1, 0.005
-	return burst.To-burst.From < atOnce && slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
+	return burst.SIP && burst.To-burst.From < atOnce && slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
 		return f.Kind == history.NoPhones && slices.Contains(f.Nodes, burst.Node) && f.To < burst.From && burst.From < f.To+askEvery
 	})
 }

@@ -59,7 +59,7 @@ func (b bug) expectFailure(t *testing.T, environment []string, limit time.Durati
 	output, err := command.CombinedOutput()
 	switch {
 	case err == nil && b.shows == always:
-		t.Errorf("the test passes; if %s is fixed, delete its lines in bugs.txt and the README:\n%s", b.journal(), output)
+		t.Errorf("the test passes; if %s is fixed, delete its lines in bugs.txt and the known issues:\n%s", b.journal(), output)
 	case err == nil:
 		t.Log("did not show this time")
 	case command.ProcessState == nil || cannotRun.Match(output):

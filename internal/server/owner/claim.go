@@ -25,6 +25,32 @@ func (o *Owner) Claim(bids []takeover.Bid) {
 	}
 }
 
+// pendingClaim is a call's claim that the ledger has yet to answer.
+type pendingClaim struct {
+	serial ident.Serial  // The highest that has been bid for.
+	next   *takeover.Bid // It is placed after the answer.
+}
+
+// follow keeps a bid for a later version of the call. The pending claim cannot win that, and nobody repeats an offer.
+func (p *pendingClaim) follow(b takeover.Bid) {
+	if b.Was.Serial <= p.serial {
+		b.Done(false)
+		return
+	}
+	if p.next != nil {
+		p.next.Done(false)
+	}
+	p.serial, p.next = b.Was.Serial, &b
+}
+
+// endClaim forgets the call's pending claim. The bid that waited for it is placed once its outcome has been dealt with.
+func (o *Owner) endClaim(id ident.CallID) {
+	if next := o.claiming[id].next; next != nil {
+		o.Loop.Post(func() { o.claim(*next) })
+	}
+	delete(o.claiming, id)
+}
+
 // claim takes and reads the calls in one command.
 func (o *Owner) claim(bids ...takeover.Bid) {
 	var (
@@ -33,11 +59,11 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 		calls  []*hosted
 	)
 	for _, b := range bids {
-		if o.claiming[b.Was.ID] {
-			b.Done(false)
+		if pending := o.claiming[b.Was.ID]; pending != nil {
+			pending.follow(b)
 			continue
 		}
-		o.claiming[b.Was.ID] = true
+		o.claiming[b.Was.ID] = &pendingClaim{serial: b.Was.Serial}
 		c, claim := o.prepareClaim(&b)
 		placed, claims, calls = append(placed, b), append(claims, claim), append(calls, c)
 	}
@@ -46,7 +72,7 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 	}
 	o.Store.Claim(claims, func(outcomes []callstore.Claimed, err error) {
 		for i, b := range placed {
-			delete(o.claiming, b.Was.ID)
+			o.endClaim(b.Was.ID)
 			if outcomes[i].Won {
 				o.adopt(calls[i], outcomes[i], claims[i].Owned, b)
 			} else if err != nil {

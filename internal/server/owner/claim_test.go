@@ -59,3 +59,29 @@ func TestSilentCallsAreClaimedTogetherAndAChangedOneCostsOnlyItself(t *testing.T
 		}
 	}
 }
+
+// A call that is offered twice in a short time may still have a claim pending for its first offer.
+func TestABidForALaterVersionWaitsForAStaleClaim(t *testing.T) {
+	log, loop := ledgertest.New(), looptest.New()
+	other := log.Session(t.Context(), 2)
+	var serial ident.Serial
+	for _, id := range []ident.CallID{"a", "b", "call"} {
+		saved, err := ledgertest.Submit(other, &ledger.Save{Writes: []ledger.Write{{Call: ledger.Call{ID: id, Offered: true, Value: []byte{0}}}}})
+		nettest.Must(t, err)
+		serial = saved.Serial
+	}
+	env := parttest.Env(loop, parttest.View(1), 1, parttest.Dead)
+	o := New(Config{Env: env, Store: callstore.New(env, log.Session(t.Context(), 1), keys.Secret{}), Takeover: takeover.New(env, takeover.Effects{})})
+	var settled, won []int
+	for i, age := range []ident.Serial{2, 1, 0, 0, 1} {
+		o.claim(takeover.Bid{Was: cluster.Owned{ID: "call", Owner: 2, Epoch: 1, Serial: serial - age}, Done: func(ok bool) {
+			if settled = append(settled, i); ok {
+				won = append(won, i)
+			}
+		}})
+	}
+	loop.Advance(0)
+	if slices.Sort(settled); !slices.Equal(settled, []int{0, 1, 2, 3, 4}) || !slices.Equal(won, []int{2}) {
+		t.Errorf("the bids %v were settled, and %v won", settled, won)
+	}
+}

@@ -27,7 +27,7 @@ func (o *Owner) lookForOrphan(id ident.CallID) {
 		if err == nil && (head.Gone || head.Owner != o.Self || c != nil && c.admitted()) {
 			return
 		}
-		if err == nil && c == nil && !o.claiming[id] {
+		if err == nil && c == nil && o.claiming[id] == nil {
 			o.Log.Warn("this server owns a call that it cannot run, and so fences itself", "call", id)
 			o.Store.FenceLedger(o.Self, func(ledger.Fenced, error) {}) // Its next command ends it.
 		}

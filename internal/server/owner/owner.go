@@ -74,7 +74,7 @@ type Owner struct {
 
 	calls    map[ident.CallID]*hosted
 	ready    []*hosted // The calls whose next step waits for stepTogether.
-	claiming map[ident.CallID]bool
+	claiming map[ident.CallID]*pendingClaim
 	// joins lists, for a call that an attended transfer needs, the call that waits for it.
 	joins   map[ident.CallID]*hosted
 	offers  int    // Calls that are offered and not known to be claimed.
@@ -91,7 +91,7 @@ type Owner struct {
 func New(cfg Config) *Owner {
 	return &Owner{
 		Config: cfg, pacer: pacer{loop: cfg.Loop},
-		calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]bool{}, joins: map[ident.CallID]*hosted{}, unsaved: map[*hosted]bool{},
+		calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]*pendingClaim{}, joins: map[ident.CallID]*hosted{}, unsaved: map[*hosted]bool{},
 	}
 }
 

@@ -32,10 +32,10 @@ func (o *Owner) try(c *hosted, owned cluster.Owned, start func()) {
 		o.writeOff(c, func() {})
 		return
 	}
-	o.claiming[c.id] = true
+	o.claiming[c.id] = &pendingClaim{}
 	o.Loop.After(time.Duration(o.Rand.Int64N(int64(trialTime))), func() {
 		o.Store.Save([]callstore.Write{{Was: c.stored, Owned: owned, Machine: encoded{c.machine, c.value}}}, func(saves []callstore.Saved, err error) {
-			if delete(o.claiming, c.id); err != nil {
+			if o.endClaim(c.id); err != nil {
 				o.lookForOrphan(c.id)
 				return
 			}

@@ -79,7 +79,7 @@ func (j *judge) checkBills(record records.Record) {
 		return
 	}
 	for i, e := range ends {
-		if at := j.cancelled[e.SIPCallID]; at != 0 && at < e.left() && !j.bridged(e) && legs[i].BillableMS > 0 {
+		if j.wasCancelled(e) && !j.bridged(e) && legs[i].BillableMS > 0 {
 			j.world.fail("%v was billed %d ms, though it answered after it was cancelled", e, legs[i].BillableMS)
 		}
 	}
@@ -136,11 +136,17 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 		if e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.
 			legs[i].from = min(legs[i].from, call.from)
 		}
-		if troubled && !e.Caller && e.Cause == trace.RemoteBye && !j.bridged(e) {
+		if troubled && !e.Caller && (e.Cause == trace.RemoteBye || j.wasCancelled(e)) && !j.bridged(e) {
 			legs[i].from = min(legs[i].from, trouble.from) // It was in no call while the fault held our BYE back.
 		}
 	}
 	return call, legs
+}
+
+// wasCancelled reports whether a callee was sent CANCEL before it left.
+func (j *judge) wasCancelled(e *end) bool {
+	at := j.cancelled[e.SIPCallID]
+	return at != 0 && at < e.left()
 }
 
 // answeredInVain reports whether a callee gave up without our ACK, in a fault that its caller did not outlast. It may have been
@@ -349,7 +355,7 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 	if !j.wentUnseen(e) {
 		return span{j.knownUntil(e, left.from), left.to}
 	}
-	known := span{min(left.from, max(j.lastRead(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
+	known := span{min(left.from, max(j.lastProof(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
 	if j.readLater(e) {
 		known.to = e.left()
 	}
@@ -417,10 +423,17 @@ func (j *judge) wentUnseen(e *end) bool {
 }
 
 // lastRead returns when a server last read a message that only the end's dialog gives, from before it left.
-func (j *judge) lastRead(e *end) (last time.Duration) {
+func (j *judge) lastRead(e *end) time.Duration { return j.lastReading(e, true) }
+
+// lastProof leaves out the later copies of an INVITE, which its transaction repeats even after the end has left.
+func (j *judge) lastProof(e *end) time.Duration { return j.lastReading(e, false) }
+
+func (j *judge) lastReading(e *end, copies bool) (last time.Duration) {
 	for _, kind := range []string{"INVITE", "200", "491"} {
-		for _, r := range j.readings[readingKey{e.DialogID(), kind}] {
-			if r.at <= e.left()+e.party.rtt {
+		readings := j.readings[readingKey{e.DialogID(), kind}]
+		for i, r := range readings {
+			repeated := kind == "INVITE" && slices.ContainsFunc(readings[:i], func(first reading) bool { return first.seq == r.seq })
+			if r.at <= e.left()+e.party.rtt && (copies || !repeated) {
 				last = max(last, r.at)
 			}
 		}

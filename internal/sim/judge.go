@@ -50,8 +50,9 @@ type judge struct {
 
 // reading is a server's taking of one copy of an end's message from its socket.
 type reading struct {
-	by *incarnation
-	at time.Duration
+	by  *incarnation
+	at  time.Duration
+	seq uint32
 }
 
 // readingKey has a request's method or a response's status.
@@ -62,7 +63,7 @@ func (j *judge) read(by *incarnation, message sipgo.Message) {
 	if response, ok := message.(*sipgo.Response); ok {
 		key.kind = strconv.Itoa(response.StatusCode)
 	}
-	j.readings[key] = append(j.readings[key], reading{by, j.world.now})
+	j.readings[key] = append(j.readings[key], reading{by, j.world.now, message.CSeq().SeqNo})
 }
 
 type bye struct {

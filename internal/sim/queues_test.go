@@ -49,7 +49,11 @@ func TestSeedsThatWereOnceMisjudged(t *testing.T) {
 		"a frozen member held up the save of a BYE until its owner was lost": {61102169},
 		"a standby announced an address as it thawed, and was then fenced":   {61022101},
 	})
-	replaySeeds(t, DrawHarsh, map[string][]uint64{"a caller had its early media's 183 on a connection": {61040473}})
+	replaySeeds(t, DrawHarsh, map[string][]uint64{
+		"a caller had its early media's 183 on a connection":            {61040473},
+		"a cancelled callee hung up while a blackout held our BYE back": {70029858},
+	})
+	replaySeeds(t, DrawSilent, map[string][]uint64{"a copy of a hold's re-INVITE was taken for proof": {70000553}})
 	replaySeeds(t, DrawAnswered, map[string][]uint64{"the network and a move each lost a copy of a muted end's BYE": {61010285}})
 	replaySeeds(t, DrawQueues, map[string][]uint64{"an agent's answer was being saved as the store was lost": {61010248}})
 	replaySeeds(t, DrawQueueRaces, map[string][]uint64{"a site was lost before a caller's ACK could be saved": {744}})

@@ -102,8 +102,19 @@ A stop is now no witness if the end then went unheard for 31.5 s, which is when 
 The price is the same doubt for an end that did hang up then, if no server kept its BYE. That was so in 3 of 3,000 silent seeds (70000907, 70002334 and 70002662) and in none of 7,200 harsh ones. The judge allows just that case.
 I did not doubt every stop while the end's own server is dead. An end that holds and stays is asked after a shorter outage, and answers. One that holds and then hangs up by hand in it looks like one that mutes and does so, which is a [known error](../../docs/reference/call-records.md#known-errors).
 
+Fresh seeds from 70000000 showed two more errors of the judge.
+
+| Seed | What happened | Why the judge was wrong |
+|---|---|---|
+| Silent 70000553, 3 s short | A phone asked to hold in an outage, and later vanished. It was billed until it asked, with a doubt. | It wanted a bill until a later copy of that re-INVITE. A transaction repeats its request even after the end has left, so a copy proves nothing. |
+| Harsh 70029858, 33 s short without a doubt | A group's second phone answered as it was cancelled, and hung up while a blackout held our BYE back. | It forbids any bill for such a leg, and allowed for that only if our BYE had ended it. |
+
 ## What is left
 
+Each of these bills is within its doubt. `go test -tags open ./internal/sim -run TestSeedsWhoseBillsCouldBeMorePrecise` shows them.
+
+- Harsh 70012490 has a needless doubt of 9.7 s on a transfer's target. Its leg was made 9 s before the phone had its INVITE, with a blackout between, and the doubt reaches back to then. An heir may not know when an INVITE first left, so that time cannot simply take its place.
+- Harsh 70013530 is 1.4 s shorter than the judge wants. A planned move took a holding phone's connection, and an outage followed 1.4 s later. The bill ends at the move, and the judge counts until the outage. The judge may be the one that is wrong.
 - Answered 61010971 has a needless doubt. Those of 0.28 s at its start and 0.75 s at its end add up to over a second.
 
 **Tests.** `TestEndThatAsksToHoldInALongOutageIsNotTakenToHaveLeftThen`, `TestSeedsThatOnceGaveAShortBill`, `TestSeedsThatOnceGaveANeedlessDoubt`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.

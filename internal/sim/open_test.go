@@ -1,0 +1,14 @@
+//go:build open
+
+package sim
+
+import "testing"
+
+// Each of these fails, though its bill is within its doubt: see journal/bugs/wrong-bills-in-rare-seeds.md.
+func TestSeedsWhoseBillsCouldBeMorePrecise(t *testing.T) {
+	replaySeeds(t, DrawAnswered, map[string][]uint64{"small doubts at a call's start and end add up": {61010971}})
+	replaySeeds(t, DrawHarsh, map[string][]uint64{
+		"a callee's doubt reaches back to before its INVITE left":      {70012490},
+		"a move takes a silent end's connection just before an outage": {70013530},
+	})
+}

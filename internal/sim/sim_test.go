@@ -126,6 +126,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
 		"a drained holder stopped with the 200 that it kept for a lost owner":        {61052318},
 		"an offer met a stale claim, at its heir and at its last owner":              {70010071},
+		"an outage after a callee's late 200 hid the fault before it":                {70187182},
 		"a move lost a copy of a callee's 200 while its owner was deaf":              {62022758},
 		"a drained owner stopped before it had saved a NOTIFY's 200":                 {19002214},
 		"a 491 from before a hold's ACK made the phone call back, and so resume":     {611000453},

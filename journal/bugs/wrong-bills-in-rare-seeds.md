@@ -102,7 +102,14 @@ A stop is now no witness if the end then went unheard for 31.5 s, which is when 
 The price is the same doubt for an end that did hang up then, if no server kept its BYE. That was so in 3 of 3,000 silent seeds (70000907, 70002334 and 70002662) and in none of 7,200 harsh ones. The judge allows just that case.
 I did not doubt every stop while the end's own server is dead. An end that holds and stays is asked after a shorter outage, and answers. One that holds and then hangs up by hand in it looks like one that mutes and does so, which is a [known error](../../docs/reference/call-records.md#known-errors).
 
-Fresh seeds from 70000000 showed two more errors of the judge.
+## The seeds from 70000000
+
+Of 200,000 usual seeds and 40,000 harsh ones, six failed. One had [lost a call](offer-meets-a-stale-claim.md), and three are [left](#what-is-left).
+
+In 70187182 a callee's leg started 1.5 s late, **without a doubt**. Its holder knew that a fault had lost the first copies of its 200. The call took that for a lapse that it knew already, though this had begun after the 200 came.
+Only a lapse from before the arrival now explains a holder's trouble.
+
+The sixth was an error of the judge, as was one of 3,000 silent seeds.
 
 | Seed | What happened | Why the judge was wrong |
 |---|---|---|
@@ -113,6 +120,7 @@ Fresh seeds from 70000000 showed two more errors of the judge.
 
 Each of these bills is within its doubt. `go test -tags open ./internal/sim -run TestSeedsWhoseBillsCouldBeMorePrecise` shows them.
 
+- In 70196093 a callee's leg is 1.5 s short, with a doubt of 2.2 s. Both servers were drained, and two copies of its 200 never reached the owner. The judge sees no fault at the first, and so allows no doubt.
 - Harsh 70012490 has a needless doubt of 9.7 s on a transfer's target. Its leg was made 9 s before the phone had its INVITE, with a blackout between, and the doubt reaches back to then. An heir may not know when an INVITE first left, so that time cannot simply take its place.
 - Harsh 70013530 is 1.4 s shorter than the judge wants. A planned move took a holding phone's connection, and an outage followed 1.4 s later. The bill ends at the move, and the judge counts until the outage. The judge may be the one that is wrong.
 - Answered 61010971 has a needless doubt. Those of 0.28 s at its start and 0.75 s at its end add up to over a second.

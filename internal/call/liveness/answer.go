@@ -72,7 +72,7 @@ func (e *Evidence) allowForDelay() {
 		return
 	}
 	trouble, over := a.After, a.At.Add(-a.Calm)
-	if a.Late && !e.RangAt.IsZero() && over.Sub(txn.Latest(trouble.To, e.Back())) > txn.T1 {
+	if a.Late && !e.RangAt.IsZero() && over.Sub(txn.Latest(trouble.To, e.signal.endOfThoseBefore(a.At))) > txn.T1 {
 		trouble = Outage{e.RangAt, over}
 	}
 	for _, l := range append(slices.Clip(e.signal), lapse{Outage: trouble}) {

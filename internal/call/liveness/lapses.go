@@ -67,6 +67,12 @@ func (list *lapses) end() (back time.Time) {
 	return back
 }
 
+// endOfThoseBefore is end for those that began before the given time.
+func (list *lapses) endOfThoseBefore(at time.Time) time.Time {
+	earlier := slices.DeleteFunc(slices.Clone(*list), func(l lapse) bool { return !l.From.Before(at) })
+	return earlier.end()
+}
+
 // first returns the one that dates the run of those that count.
 func (list *lapses) first(counts func(lapse) bool) (first lapse, found bool) {
 	for _, l := range *list {

@@ -57,6 +57,10 @@ func TestCalleeMayHaveAnsweredAtAnyTimeSinceItLastRangIfAFaultCameBetween(t *tes
 		"only the holder knows of it, and not when it began": func(*story) Arrival {
 			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}
 		},
+		"the same, and the call knows of a later one": func(s *story) Arrival {
+			s.outage(29.2, 31)
+			return Arrival{At: at(29), Late: true, Calm: 200 * time.Millisecond}
+		},
 		"the same, and the call has changed hands": func(s *story) Arrival {
 			s.inherit()
 			return Arrival{At: at(29), Late: true, Calm: 3 * time.Second}

@@ -78,3 +78,10 @@ The promises assume idle cores, so gaps under load are leads only.
 | 6072, with all three fixes | 4 | 6 | 653 | Nothing |
 
 Only the last run was clean, and it lasted 65 s. None broke a rule of P12. No run drew `pair-cut`, `blocked-port`, `new-secret`, `cascade`, a surge alone or the loss of one log alone.
+
+Two longer runs of seed 2803 followed at e1c648c1, each on eight cores. Both failed, and neither broke a rule of P12.
+
+| Faults | Calls | Failed on |
+|---|---|---|
+| 10 of sites | 2,337 | Two servers were not back at work within the audit's 200 s. They had been fenced again and again, and their logs give them a probation of 240 s. |
+| 43 of all kinds | 3,281 | [Three promises after one long outage](bugs/long-outage-in-two-sites.md) |

@@ -7,6 +7,7 @@ This bug is open. When all servers are slow together, the answer should be longe
 | `hundred-servers` on 32 cores | 10 s | 0 | 0 |
 | The same under a profiler | 13 s | 2 | 23 |
 | `sites-quarter`, seed 619407, whose host took the cores away for 843 s in all | 11 s | 191 | 92 |
+| `harborline-browsers`, seed 279960 | 4 s | 0 | 1, which was 1.5 s short |
 | `crowded-machine`, with sampled audio | | 0 of 22,250 | 0 |
 
 The simulated phones shared those cores, and hang up after 6 to 15 s of silence. So the runs cannot say how much was the cluster's fault. The lost calls were not traced.

@@ -17,7 +17,7 @@ Seed 902 was run once more after connections [became a machine](../connection-as
 Four other findings of those runs have been traced. A74 and A76 are [among the calls' leads](../leads-calls.md), and A69 was [an election that was undone](store-election-undone-by-turns.md).
 In A78 a server that had been set aside got no work for 200 s after its link was mended. It named the trouble `starved`, and the manual's rule is that such a server waits until it gets 10 ms of a core within 100 ms. That was so, by reading; the run was not repeated.
 
-**Test.** `test/open/audit --seed 902`.
+**Test.** `test/open/audit --seed 902 --servers 4`.
 
 ## A reset of that kind, traced
 

@@ -10,4 +10,4 @@ This bug is open. The audit saw it once, at e1c648c1, on eight saturated cores. 
 
 None of them has been traced. The last two may be [phones that were unheard](phone-unheard-after-outage.md) after the outage.
 
-    test/open/audit --seed 2803 --sites 20ms --services --rate 4 --phones 120 --servers 5 --faults long-outage
+    test/open/audit --seed 2803 --sites 20ms --services --rate 4 --phones 120 --faults long-outage

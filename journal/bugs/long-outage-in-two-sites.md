@@ -4,7 +4,7 @@ This bug is open. The audit saw it once, at e1c648c1, on eight saturated cores. 
 
 | Promise | What happened |
 |---|---|
-| P6 | A carrier's call to a menu ended just as the nodes came back. It lasted 55.7 s, and was billed for 60.0 s with no doubt. |
+| P6 | By the audit's count a carrier's call through a menu lasted 55.7 s, and it was billed for 60.0 s with no doubt. The carrier got our BYE at 60.0 s. |
 | P1 | A carrier in an attended transfer heard nothing for 10.9 s after they were back. |
 | P9 | Four connections on TCP or TLS were reset, about 50 s after the outage had begun. |
 

@@ -169,7 +169,13 @@ func TestSpeechThatIsMissingIsListed(t *testing.T) {
 					waiting = waiting[max(0, len(waiting)-kept):]
 				}
 			})
-			if lacks := int64(5000 - bytes.Count(audio, []byte{0x20})/8); lacks-made.Shown().LostMS >= 100 {
+			samples := bytes.Count(audio, []byte{0x20})
+			for i := from * frameSize; afterKey && i < (from+1)*frameSize; i++ {
+				if audio[media.Channels*i] == media.Quiet { // The key arrived, and is recorded as silence.
+					samples++
+				}
+			}
+			if lacks := int64(5000 - samples/8); lacks-made.Shown().LostMS >= 100 {
 				t.Errorf("seed %d lacks %d ms, and lists %v", seed, lacks, made.Shown().Gaps)
 			}
 		})

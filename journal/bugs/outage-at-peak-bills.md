@@ -1,0 +1,13 @@
+# A few bills are off after an outage at the peak
+
+This bug is open, and has not been traced. The two builds ran `outage-at-peak` alternately on an idle machine, under the same lab. No run was void, and none lost a call.
+
+| Seed | Wrong bills at cdf1cbd | At fcf2955 | Worst silence at cdf1cbd, ms | At fcf2955 |
+|---|---|---|---|---|
+| 950181 | 0 | 1 | 14,500 | 14,281 |
+| 305898 | 1 | 6 | 14,551 | 14,249 |
+| 630056 | 2 | 11 | 14,501 | 14,247 |
+
+The two bills that were printed were off by 3.0 and 2.4 s, with no doubt.
+
+    test/open/scenario outage-at-peak --seed 630056

@@ -13,7 +13,9 @@ const (
 	Base Level = iota
 	// One is that of 80de31e.
 	One
+	// Two is that of ca0c8924.
 	Two
+	Three
 
 	// Highest is the highest that this build knows. A new cluster starts at it.
 	Highest Level = iota - 1

@@ -98,4 +98,5 @@ func opensWhole(t *testing.T, release build) {
 func TestWhatTheFirstReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, first) }
 func TestWhatTheSecondReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, second) }
 func TestWhatTheThirdReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, third) }
+func TestWhatTheFourthReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, fourth) }
 func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) { opensWhole(t, previous) }

@@ -25,6 +25,7 @@ func (c *cluster) expectShutOut(name ident.NodeName) {
 func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 	shutsServersOut(t, previous)
 }
+func TestFinishingShutsOutServersOfLevelOne(t *testing.T)      { shutsServersOut(t, fourth) }
 func TestFinishingShutsOutServersThatKnowNoLevel(t *testing.T) { shutsServersOut(t, third) }
 
 func shutsServersOut(t *testing.T, release build) {
@@ -45,11 +46,13 @@ func shutsServersOut(t *testing.T, release build) {
 	c.restart(current, "s3")
 	c.run(current, finish, 1, "s4 runs a release")
 	c.run(current, restore, 1, "stayline upgrade finish")
-	c.write("newer.yaml", map[build]string{
-		third:    "trunks: [{name: main, host: 127.0.0.9}]\nroutes: [{prefix: '988', trunks: [main]}]\n",
-		previous: "tenants: [{name: acme, domain: acme.test, phones: [{extension: '100', voicemail: {pin: '4711'}}]}]\n",
-	}[release])
-	c.run(current, "apply newer.yaml --dir .", 2, "stayline upgrade finish")
+	c.write("newer.yaml", "tenants: [{name: acme, domain: acme.test, phones: [{extension: '100', voicemail: {pin: '4711'}}]}]\n")
+	if release == third {
+		c.write("newer.yaml", "trunks: [{name: main, host: 127.0.0.9}]\nroutes: [{prefix: '988', trunks: [main]}]\n")
+	}
+	if release != previous { // Level 3 has no settings of its own.
+		c.run(current, "apply newer.yaml --dir .", 2, "stayline upgrade finish")
+	}
 
 	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGSTOP))
 	c.run(current, finish, 1, "s4 does not answer")

@@ -21,7 +21,8 @@ const (
 	first    build = "5ba84b4"
 	second   build = "c33e5c9"
 	third    build = "fcf2955"
-	previous build = "80de31e"
+	fourth   build = "80de31e"
+	previous build = "ca0c8924"
 	current  build = "current"
 )
 
@@ -30,10 +31,7 @@ var highest = fmt.Sprint("level ", level.Highest)
 
 // level is what the current build says of a cluster that the release has founded.
 func (b build) level() string {
-	if b == previous {
-		return fmt.Sprint("level ", level.One)
-	}
-	return fmt.Sprint("level ", level.Base)
+	return fmt.Sprint("level ", map[build]level.Level{fourth: level.One, previous: level.Two}[b])
 }
 
 // currentVariable passes the checkout's program to a test that runs again in namespaces of its own.
@@ -81,7 +79,7 @@ func TestMain(m *testing.M) {
 		defer os.RemoveAll(scratch)
 		_ = os.Setenv(currentVariable, filepath.Join(scratch, "stayline")) // The name is valid.
 		var making errgroup.Group
-		for _, b := range []build{first, second, third, previous, current} {
+		for _, b := range []build{first, second, third, fourth, previous, current} {
 			making.Go(func() error { return b.make(scratch) })
 		}
 		if err := making.Wait(); err != nil {

@@ -57,7 +57,7 @@ const thereAndBack = "old old old new new new old old old"
 // fromEach runs a test from each release that can run beside this one.
 func fromEach(t *testing.T, test func(t *testing.T, release build)) {
 	t.Parallel()
-	for _, release := range []build{third, previous} {
+	for _, release := range []build{third, fourth, previous} {
 		t.Run(string(release), func(t *testing.T) { test(t, release) })
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -71,6 +72,9 @@ func (r row) damaged(err error) error {
 func (r row) decode() (record records.Record, err error) {
 	if _, err = checkSeal(r.Body); err == nil {
 		record, err = codec.Decode[records.Record](r.Body)
+	}
+	if err == nil && r.Place.ID != "" && r.Place.ID != record.ID {
+		err = errors.New("an index leads to another")
 	}
 	if err != nil {
 		return record, r.damaged(err)
@@ -185,7 +189,13 @@ func (d *database) checkpoint(ctx context.Context) error {
 // after returns a page of rows in the ledger's order, up to the end of a serial, and whether there are more.
 func (d *database) after(ctx context.Context, from place, upTo ident.Serial, limit int) ([]row, bool, error) {
 	rows, err := d.query(ctx, `SELECT rev, id, body FROM records WHERE (rev, id) > (?, ?) AND rev <= ? ORDER BY rev, id LIMIT ?`, from.Serial, from.ID, upTo, limit+1)
-	n := pageOf(rows, limit)
+	n, to := pageOf(rows, limit), endOf(min(upTo, math.MaxInt64-1))
+	if n < len(rows) {
+		to = rows[n].Place
+	}
+	if err == nil {
+		err = d.checkRange(ctx, bySerial, key{from.Serial, from.ID}, key{to.Serial, to.ID})
+	}
 	return rows[:n], n < len(rows), err
 }
 
@@ -241,7 +251,8 @@ func (d *database) expire(ctx context.Context, before time.Time, below ident.Ser
 		return 0, err
 	}
 	return d.change(ctx, `DELETE FROM records WHERE rowid IN (SELECT rowid FROM records INDEXED BY by_end
-		WHERE ended < ? AND rev > ? AND rev < ? AND id NOT IN (SELECT value FROM json_each(?) WHERE value NOT NULL) LIMIT ?)`,
+		WHERE ended < ? AND rev > ? AND rev < ? AND id NOT IN (SELECT value FROM json_each(?) WHERE value NOT NULL) LIMIT ?)
+		AND +ended < ?1`, // The row itself is asked, in case the index is damaged.
 		before.UnixMicro(), orphanSerial, below, string(kept), limit)
 }
 

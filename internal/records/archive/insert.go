@@ -67,7 +67,7 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err err
 		if added, err := result.RowsAffected(); added == 1 || err != nil {
 			return errors.Join(err, addReached(ctx, tx, &record))
 		}
-		var stored row
+		stored := row{Place: place{ID: record.ID}}
 		if err := tx.QueryRowContext(ctx, `SELECT rev, body FROM records WHERE id = ?`, record.ID).Scan(&stored.Place.Serial, &stored.Body); err != nil {
 			return err
 		}

@@ -94,7 +94,40 @@ func (d *database) selected(ctx context.Context, query records.Query, reached bo
 	if err != nil {
 		return nil, err
 	}
-	return d.query(ctx, statement, args...)
+	rows, err := d.query(ctx, statement, args...)
+	if err != nil {
+		return nil, err
+	}
+	return rows, d.checkSelection(ctx, query, reached, rows)
+}
+
+// checkSelection checks the range of the index from which the rows came.
+func (d *database) checkSelection(ctx context.Context, query records.Query, reached bool, rows []row) error {
+	low, high, err := bounds(query)
+	if err != nil {
+		return err
+	}
+	if n := pageOf(rows, pageSize(query)); n < len(rows) {
+		next, err := rows[n].decode()
+		if err != nil {
+			return err
+		}
+		if end := (bound{next.EndedAt.UnixMicro(), next.ID}); query.NewestFirst {
+			low = end
+		} else {
+			high = end
+		}
+	}
+	used := byTenant
+	switch {
+	case query.ID != "":
+		return d.checkRange(ctx, byID, key{query.ID}, key{query.ID})
+	case query.Tenant == "":
+		return d.checkRange(ctx, byEnd, key{low.ended, low.id}, key{high.ended, high.id})
+	case reached:
+		used = byReachedTenant
+	}
+	return d.checkRange(ctx, used, key{query.Tenant, low.ended, low.id}, key{query.Tenant, high.ended, high.id})
 }
 
 func (a *Archive) list(ctx context.Context, query records.Query) (records.Packed, error) {

@@ -141,7 +141,7 @@ func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.
 	}
 	txn := store.Txn{If: []store.Cond{{Key: manifestKey, Rev: base.rev}}}
 	ids, done := slices.Sorted(maps.Keys(fresh)), 0
-	for batch := range slices.Chunk(ids, chunksPerRequest) {
+	for _, batch := range batches(ids, fresh) {
 		txn.Then = nil
 		if done == 0 {
 			txn.Then = []store.Op{noteLitter(ids)}
@@ -170,6 +170,19 @@ func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.
 		return errOvertaken
 	}
 	return err
+}
+
+// batches divides chunks among requests. A chunk is as large as its largest thing, so their number alone bounds no request.
+func batches(ids []chunkID, chunks map[chunkID]*table.Chunk) (all [][]chunkID) {
+	bytes := 0
+	for _, id := range ids {
+		size := len(chunks[id].Bytes())
+		if len(all) == 0 || len(all[len(all)-1]) == chunksPerRequest || bytes+size > store.MaxBytes/4 {
+			all, bytes = append(all, nil), 0
+		}
+		all[len(all)-1], bytes = append(all[len(all)-1], id), bytes+size
+	}
+	return all
 }
 
 const deletesPerRequest = 1000

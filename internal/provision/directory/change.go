@@ -35,6 +35,8 @@ type Change struct {
 	Delete []Ref `json:"delete,omitempty"`
 	// Cleared names fields that File omits on purpose. They do not stay, though they otherwise would.
 	Cleared []string `json:"-"`
+
+	rehearsed bool // It is part of a Rehearsal, in which tenants come before their history.
 }
 
 // PhoneRow adds a phone or changes what it gives, and creates its tenant if need be.
@@ -113,19 +115,28 @@ type Difference struct {
 
 // With returns the snapshot after the change. Its error is Problems.
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
-	rows := len(change.Phones) + len(change.Numbers)
-	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}}
+	const mostExpected = 1 << 20
+	rows := min(len(change.Phones)+len(change.Numbers), mostExpected)
+	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}, replaced: map[string]reference{}}
 	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
+	e.rehearsed = change.rehearsed
 	e.file(change.File, change.Prune)
 	var omitted Remarks
 	if change.Exported {
 		change.Phones, omitted = e.adapt(change.Phones)
 	}
 	for i, row := range change.Phones {
-		e.phoneRow(place{list: "phones", index: i}, row)
+		if e.phoneRow(place{list: "phones", index: i}, row); e.hopeless() {
+			break
+		}
 	}
 	for i, row := range change.Numbers {
-		e.numberRow(place{list: "numbers", index: i}, row)
+		if e.numberRow(place{list: "numbers", index: i}, row); e.hopeless() {
+			break
+		}
+	}
+	if e.hopeless() {
+		return nil, Diff{}, e.problems
 	}
 	for i, setting := range change.Settings {
 		e.setting(place{list: "settings", index: i}, setting)
@@ -155,12 +166,8 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	next := Open(s.table.With(e.writes))
 	if len(e.problems) == 0 && finished {
 		e.checkReferences(next)
-		e.checkCallerIDs(next)
-		for _, tenant := range slices.Sorted(maps.Keys(e.tenants)) {
-			e.checkSlots(next, tenant)
-			e.checkAgents(next, tenant)
-			e.checkLoops(next, tenant)
-			e.checkSoundLimit(next, tenant)
+		if !change.Restored {
+			e.checkSense(next, change)
 		}
 	}
 	if len(e.problems) > 0 {
@@ -169,6 +176,24 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	diff := e.diff(next)
 	diff.Warnings = append(omitted.Lines(), next.warnings(change, s)...)
 	return next, diff, nil
+}
+
+// checkSense refuses things that are valid one by one, and do not work together. A backup is exempt: a cluster has run with it.
+func (e *edit) checkSense(next *Snapshot, change Change) {
+	e.checkCallerIDs(next)
+	e.checkShortRoutes(next, change.File.Routes)
+	e.checkReplacedSounds(next, change.File)
+	touched := slices.Collect(maps.Keys(e.tenants))
+	for _, row := range change.Numbers {
+		touched = append(touched, row.Tenant)
+	}
+	slices.Sort(touched)
+	for _, tenant := range slices.Compact(touched) {
+		e.checkSlots(next, tenant)
+		e.checkAgents(next, tenant)
+		e.checkLoops(next, tenant)
+		e.checkSoundLimit(next, tenant)
+	}
 }
 
 // place is an item of a list in a Change.
@@ -198,8 +223,13 @@ type edit struct {
 	later      []reference
 	problems   Problems
 
-	moveNumbers, restored bool
-	cleared               []string
+	// replaced has the stored sounds to which the change gives other audio, each with a field that names it.
+	replaced map[string]reference
+
+	oversized bool // A list is past its limit, so that no more work is spent on the change.
+
+	moveNumbers, restored, rehearsed bool
+	cleared                          []string
 }
 
 // kept returns the old value of a field that is omitted, unless the change clears it.
@@ -215,6 +245,9 @@ func (e *edit) fail(at place, field, message string, args ...any) {
 		e.problems = append(e.problems, Problem{at.path(field), fmt.Sprintf(message, args...)})
 	}
 }
+
+// hopeless reports whether the change is refused, and nothing more need be said of it.
+func (e *edit) hopeless() bool { return e.oversized || len(e.problems) >= maxProblems }
 
 const givenTwice = "%s was given earlier with other values; remove one of the two"
 
@@ -234,12 +267,16 @@ func (e *edit) diff(next *Snapshot) Diff {
 			keys = append(keys, key)
 		}
 	}
+	sounding := map[Ref][]string{}
+	for use := range e.replacedUses(next) {
+		keys, sounding[use.by] = append(keys, use.by.key()), append(sounding[use.by], use.field)
+	}
 	slices.Sort(keys)
 	diff := Diff{Items: []Difference{}}
-	for _, key := range keys {
+	for _, key := range slices.Compact(keys) {
 		item := Difference{Ref: refOf(key)}
 		switch {
-		case e.writes[key] == nil:
+		case e.writes[key] == nil && sounding[item.Ref] == nil:
 			item.Action = "delete"
 			diff.Deleted++
 		case e.base.table.Get(key) == nil:
@@ -251,7 +288,7 @@ func (e *edit) diff(next *Snapshot) Diff {
 		}
 		if len(diff.Items) < maxDiffItems {
 			if item.Action == "update" {
-				item.Fields = changedFields(e.base.thing(item.Ref), next.thing(item.Ref))
+				item.Fields = changedFields(e.base.thing(item.Ref), next.thing(item.Ref), sounding[item.Ref])
 			}
 			diff.Items = append(diff.Items, item)
 		}

@@ -107,16 +107,24 @@ func (e *edit) checkTenant(at place, t Tenant) {
 	e.checkEmergencySettings(at, t)
 	e.checkRecordingSettings(at, t)
 	e.checkWebhooks(at, t)
-	e.listed(at, "allow", len(t.Allow), 0, maxListLength)
-	for i, allowed := range t.Allow {
+	for i, allowed := range bounded(e, at, "allow", t.Allow, 0, maxListLength) {
 		e.match(at, fmt.Sprint("allow.", i), allowed, numberPrefix)
 	}
 }
 
 func (e *edit) listed(at place, field string, length, least, most int) {
 	if length < least || length > most {
+		e.oversized = e.oversized || length > most
 		e.fail(at, field, "%s must list between %d and %d items", field, least, most)
 	}
+}
+
+// bounded returns a list to check, or none if its length is refused.
+func bounded[T any](e *edit, at place, field string, items []T, least, most int) []T {
+	if e.listed(at, field, len(items), least, most); len(items) > most {
+		return nil
+	}
+	return items
 }
 
 func (e *edit) checkPhone(at place, tenant Tenant, p Phone) {
@@ -150,7 +158,6 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 	e.within(at, "register_s", t.RegisterSeconds, maxCallSeconds)
 	e.within(at, "max_calls", t.MaxCalls, maxCount)
 	e.within(at, "reinvites_per_s", t.ReinvitesPerSecond, maxCount)
-	e.listed(at, "sources", len(t.Sources), 0, maxListLength)
 	e.checkTrunkRole(at, t)
 	if t.Register && t.Username == "" {
 		e.fail(at, "register", "a trunk that registers needs a username")
@@ -164,7 +171,7 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 	if t.Address == AnyAddress && (t.Register || t.Transport != "" && t.Transport != "udp") {
 		e.fail(at, "address", "address any is for a trunk on UDP that does not register")
 	}
-	for i, source := range t.Sources {
+	for i, source := range bounded(e, at, "sources", t.Sources, 0, maxListLength) {
 		if !narrow(source) {
 			e.fail(at, fmt.Sprint("sources.", i), "source %s must be an IPv4 network no wider than /8 or an IPv6 one no wider than /28, or strangers could pose as the carrier", source)
 		}

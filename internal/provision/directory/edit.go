@@ -8,18 +8,20 @@ import (
 	"slices"
 	"strings"
 
-	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 )
 
 func (e *edit) file(file File, prune bool) {
 	for name, at := range file.FormerTenants {
-		if e.match(place{"file.former_tenants", 0}, "name", name, text); at.After(e.base.DeletedAt(name)) {
+		if e.match(place{"file.former_tenants", 0}, "name", name, text); e.takesHistory(name) && at.After(e.base.DeletedAt(name)) {
 			e.writes[Ref{Kind: kindDeleted, Name: name}.key()] = codec.Encode(at)
 		}
 	}
 	for i, tenant := range file.Tenants {
 		at := place{"file.tenants", i}
+		if e.listed(at, "prompts", len(tenant.Prompts), 0, maxListLength); e.hopeless() {
+			return
+		}
 		settings := tenant.settings()
 		old, exists := e.base.Tenant(tenant.Name)
 		if exists && !prune && tenant.hasNoSettings() {
@@ -50,9 +52,6 @@ func (e *edit) file(file File, prune bool) {
 	for i, route := range file.Routes {
 		at := place{"file.routes", i}
 		e.match(at, "prefix", route.Prefix, routePrefix)
-		if e.lacksPlus(route) {
-			e.fail(at, "prefix", "prefix %q is a tenant's country code, and needs its plus: +%[1]s", route.Prefix)
-		}
 		if route.Tenant != "" {
 			e.needs(at, "tenant", Ref{Kind: KindTenant, Name: route.Tenant})
 		}
@@ -65,29 +64,6 @@ func (e *edit) file(file File, prune bool) {
 		e.needsTrunks(at, KindEmergency, emergency.Trunks)
 		e.put(at, Ref{Kind: KindEmergency, Name: emergency.Number}, codec.Encode(emergency))
 	}
-}
-
-// lacksPlus reports whether a route's prefix is the bare country code of a tenant that it serves.
-func (e *edit) lacksPlus(route Route) bool {
-	if numberPrefix.fits(route.Prefix) {
-		return false
-	}
-	isHome := func(t Tenant) bool {
-		return cmp.Or(route.Tenant, t.Name) == t.Name && cmp.Or(t.CountryCode, "1") == route.Prefix
-	}
-	for ref := range e.base.Refs(KindTenant, route.Tenant, "") {
-		if _, changed := e.tenants[ref.Name]; !changed {
-			if stored, _ := e.base.Tenant(ref.Name); isHome(stored) {
-				return true
-			}
-		}
-	}
-	for _, tenant := range e.tenants {
-		if isHome(tenant) {
-			return true
-		}
-	}
-	return false
 }
 
 func (t Tenant) settings() Tenant {
@@ -274,7 +250,7 @@ func (e *edit) remove(ref Ref) {
 	case KindTenant:
 		tenant, _ := e.base.Tenant(ref.Name)
 		e.writes[Ref{Kind: kindDomain, Name: tenant.Domain}.key()] = nil
-		e.writes[Ref{Kind: kindDeleted, Name: ref.Name}.key()] = codec.Encode(clock.Now())
+		e.writes[Ref{Kind: kindDeleted, Name: ref.Name}.key()] = codec.Encode(e.deletionDate(ref.Name))
 	case KindNumber:
 		owner, _, _ := e.base.Number(ref.Name)
 		e.writes[Ref{kindTenantNumber, owner, ref.Name}.key()] = nil

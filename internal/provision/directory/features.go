@@ -56,7 +56,9 @@ func (t Tenant) eachFeature(at place, visit func(place, Ref, feature)) {
 
 func (e *edit) feature(at place, ref Ref, f feature) {
 	e.match(at, "extension", ref.Name, extension)
-	f.check(e, at)
+	if f.check(e, at); e.hopeless() {
+		return
+	}
 	for field, to := range f.destinations() {
 		e.needsDestination(at, field, ref.Tenant, to)
 	}
@@ -126,9 +128,8 @@ func (g Group) listed(tenant string) any {
 
 func (g Group) check(e *edit, at place) {
 	e.within(at, "ring_s", g.RingSeconds, maxRingSeconds)
-	e.listed(at, "members", len(g.Members), 1, maxGroupMembers)
 	e.checkHours(at, g.Hours)
-	for i, member := range g.Members {
+	for i, member := range bounded(e, at, "members", g.Members, 1, maxGroupMembers) {
 		if _, is := member.Mailbox(); is {
 			e.fail(at, fmt.Sprint("members.", i), "a mailbox would answer before any phone rings; make it the group's no_answer")
 		}

@@ -1,6 +1,23 @@
 package directory
 
-import "stayline/internal/base/codec"
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
+)
+
+// takesHistory reports whether a file may say what was deleted under a tenant's name. The history of a tenant that exists is
+// this cluster's own: that of another would make its messages and recordings pass for a deleted namesake's.
+func (e *edit) takesHistory(tenant string) bool {
+	return e.rehearsed || !e.base.holds(Ref{Kind: KindTenant, Name: tenant})
+}
+
+// deletionDate is later than the name's last one whatever the clock says, since it tells the next tenant from this one.
+func (e *edit) deletionDate(tenant string) time.Time {
+	return slices.MaxFunc([]time.Time{clock.Now(), e.base.DeletedAt(tenant).Add(time.Millisecond)}, time.Time.Compare)
+}
 
 // FormerMailbox counts what has become of the mailboxes at one extension. The counts only grow, and what the ledger
 // stores for a mailbox is tied to them. So nothing comes back when an extension or a PIN is used again.
@@ -47,7 +64,7 @@ func mailboxIn(key string, value []byte) *Voicemail {
 	return nil
 }
 
-// countMailboxChanges adds what the edit does to mailboxes, and takes over the counts that a file gives.
+// countMailboxChanges adds what the edit does to mailboxes, and takes over the counts that a file gives for a new tenant.
 func (e *edit) countMailboxChanges(given []FormerMailbox) {
 	var changed []FormerMailbox
 	var deletedTenants []string
@@ -73,8 +90,11 @@ func (e *edit) countMailboxChanges(given []FormerMailbox) {
 		at := place{"file.former_mailboxes", i}
 		e.match(at, "tenant", former.Tenant, text)
 		e.match(at, "extension", former.Extension, extension)
+		if e.takesHistory(former.Tenant) {
+			changed = append(changed, former)
+		}
 	}
-	for _, former := range append(changed, given...) {
+	for _, former := range changed {
 		if tenant, written := e.writes[Ref{Kind: KindTenant, Name: former.Tenant}.key()]; written && tenant == nil {
 			continue
 		}

@@ -183,11 +183,11 @@ func (s *Snapshot) formerTenants() (former map[string]time.Time) {
 	return former
 }
 
-// changedFields names the fields in which two things of one type differ.
-func changedFields(before, after any) (names []string) {
+// changedFields names the fields in which two things of one type differ, or whose sounds do.
+func changedFields(before, after any, sounding []string) (names []string) {
 	for field, value := range reflect.ValueOf(before).Fields() {
-		if !reflect.DeepEqual(value.Interface(), reflect.ValueOf(after).FieldByIndex(field.Index).Interface()) {
-			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if slices.Contains(sounding, name) || !reflect.DeepEqual(value.Interface(), reflect.ValueOf(after).FieldByIndex(field.Index).Interface()) {
 			names = append(names, name)
 		}
 	}

@@ -33,6 +33,7 @@ const (
 	maxMenuTimeout     = 60
 	defaultRetries     = 2
 	maxRetries         = 10
+	maxMenuKeys        = 12
 )
 
 var menuKey = newForm(`[0-9*#]`, `one of 0 to 9, * and #`)
@@ -83,6 +84,9 @@ func (m Menu) check(e *edit, at place) {
 	e.within(at, "timeout_s", m.TimeoutSeconds, maxMenuTimeout)
 	e.within(at, "retries", m.Tries()-1, maxRetries)
 	e.checkHours(at, m.Hours)
+	if e.listed(at, "keys", len(m.Keys), 0, maxMenuKeys); e.hopeless() {
+		return
+	}
 	for _, key := range slices.Sorted(maps.Keys(m.Keys)) {
 		e.match(at, "keys."+key, key, menuKey)
 	}

@@ -78,22 +78,22 @@ func (e *edit) checkHours(at place, h *Hours) {
 		err = errors.New(`a time zone that is the same on every server, such as "America/Chicago"`)
 	}
 	must("hours.time_zone", h.TimeZone, err)
-	e.listed(at, "hours.open", len(h.Open), 1, maxPeriods)
-	e.listed(at, "hours.holidays", len(h.Holidays), 0, maxListLength)
-	for i, text := range h.Open {
-		_, err := hours.ParsePeriod(text)
+	for i, text := range bounded(e, at, "hours.open", h.Open, 1, maxPeriods) {
+		err := fmt.Errorf("at most %d bytes", hours.MaxPeriodBytes)
+		if len(text) <= hours.MaxPeriodBytes || e.restored {
+			_, err = hours.ParsePeriod(text)
+		}
 		must(fmt.Sprint("hours.open.", i), text, err)
 	}
-	for i, text := range h.Holidays {
-		_, err := hours.ParseHoliday(text)
-		must(fmt.Sprint("hours.holidays.", i), text, err)
+	for i, text := range bounded(e, at, "hours.holidays", h.Holidays, 0, maxListLength) {
+		must(fmt.Sprint("hours.holidays.", i), text, hours.CheckHoliday(text))
 	}
 }
 
 func (e *edit) checkEmergencySettings(at place, t Tenant) {
 	e.optional(at, "location", t.Location, locationURI)
-	e.listed(at, "emergency_notify", len(t.EmergencyNotify), 0, maxDesks)
-	for i, desk := range t.EmergencyNotify {
+	for i, desk := range bounded(e, at, "emergency_notify", t.EmergencyNotify, 0, maxDesks) {
+		e.match(at, fmt.Sprint("emergency_notify.", i), desk, extension)
 		e.needs(at, fmt.Sprint("emergency_notify.", i), Ref{KindPhone, t.Name, desk})
 	}
 }
@@ -108,8 +108,7 @@ func (e *edit) checkTrunkRole(at place, t Trunk) {
 	if t.IsFeatureServer() && (t.Sign || t.Verify || t.CalledNumber != "") {
 		e.fail(at, "serves", "sign, verify and called_number are for carriers; remove them from this feature server")
 	}
-	e.listed(at, "serves", len(t.Serves), 0, maxServed)
-	for i, tenant := range t.Serves {
+	for i, tenant := range bounded(e, at, "serves", t.Serves, 0, maxServed) {
 		e.needs(at, fmt.Sprint("serves.", i), Ref{Kind: KindTenant, Name: tenant})
 	}
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -106,16 +107,14 @@ func (q Queue) check(e *edit, at place) {
 	e.within(at, "max_waiting", q.MaxWaiting, maxCount)
 	e.within(at, "max_wait_s", q.MaxWaitSeconds, maxCallSeconds)
 	e.checkHours(at, q.Hours)
-	e.listed(at, "priority_numbers", len(q.PriorityNumbers), 0, maxListLength)
-	for i, number := range q.PriorityNumbers {
+	for i, number := range bounded(e, at, "priority_numbers", q.PriorityNumbers, 0, maxListLength) {
 		e.match(at, fmt.Sprint("priority_numbers.", i), number, e164)
 	}
 	if string(q.Overflow) == q.Extension {
 		e.fail(at, "overflow", "a queue cannot overflow into itself; name a mailbox, a phone or another queue")
 	}
-	e.listed(at, "agents", len(q.Agents), 1, maxAgents)
 	seen := map[Destination]bool{}
-	for i, agent := range q.Agents {
+	for i, agent := range bounded(e, at, "agents", q.Agents, 1, maxAgents) {
 		switch field := fmt.Sprint("agents.", i); {
 		case !extension.fits(string(agent)):
 			e.fail(at, field, "an agent is a phone's extension or an outside number, and %.40q is neither", agent)
@@ -127,10 +126,13 @@ func (q Queue) check(e *edit, at place) {
 }
 
 // checkAgents makes each agent one person under one name. Under two, it could be offered two callers.
+// One that is stored so already stands in the way of no other change.
 func (e *edit) checkAgents(next *Snapshot, tenant string) {
 	for _, q := range next.Queues(tenant) {
+		old, _ := e.base.Queue(tenant, q.Extension)
 		for i, agent := range q.Agents {
-			if problem := next.unfitAgent(tenant, string(agent)); problem != "" {
+			problem := next.unfitAgent(tenant, string(agent))
+			if problem != "" && (problem != e.base.unfitAgent(tenant, string(agent)) || !slices.Contains(old.Agents, agent)) {
 				e.failAt(Ref{KindQueue, tenant, q.Extension}, fmt.Sprint("agents.", i), "agent %s %s", agent, problem)
 			}
 		}

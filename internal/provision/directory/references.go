@@ -23,8 +23,7 @@ func (e *edit) needs(at place, field string, target Ref) {
 }
 
 func (e *edit) needsTrunks(at place, user Kind, trunks []string) {
-	e.listed(at, "trunks", len(trunks), 1, maxGroupMembers)
-	for i, trunk := range trunks {
+	for i, trunk := range bounded(e, at, "trunks", trunks, 1, maxGroupMembers) {
 		e.later = append(e.later, reference{at: at, field: fmt.Sprint("trunks.", i), target: Ref{Kind: KindTrunk, Name: trunk}, user: user})
 	}
 }

@@ -62,7 +62,7 @@ func (r *Rehearsal) apply(part File, _ bool) error {
 			part.Audio[name] = silence
 		}
 	}
-	next, diff, err := r.snapshot.With(Change{File: part, Restored: true, Unfinished: true})
+	next, diff, err := r.snapshot.With(Change{File: part, Restored: true, Unfinished: true, rehearsed: true})
 	if err != nil {
 		return part.naming(err)
 	}

@@ -97,7 +97,7 @@ func (e *edit) sound(at place, field, name string, given map[string]string) {
 	encoded, ok := given[name]
 	if !ok {
 		if e.base.table.Get(first) == nil {
-			e.fail(at, field, "no sound is called %q; name a WAV file", name)
+			e.fail(at, field, "no sound is called %.255q; name a WAV file", name)
 		}
 		return
 	}
@@ -105,6 +105,9 @@ func (e *edit) sound(at place, field, name string, given map[string]string) {
 	if err != nil {
 		e.fail(at, field, "%v", err)
 		return
+	}
+	if old := e.base.audio(name); old != nil && !slices.Equal(old, audio) {
+		e.replaced[name] = reference{at: at, field: field}
 	}
 	e.deleteAll(prefix(kindAudio, name))
 	for i, part := range slices.Collect(slices.Chunk(audio, audioPart)) {

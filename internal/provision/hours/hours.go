@@ -62,33 +62,58 @@ func minutes(hour, minute string) int {
 	return 60*h + m
 }
 
-// Holiday is a run of whole local days: with a year, or in every year.
-type Holiday struct{ layout, first, last string }
-
 const everyYear = "01-02"
 
-// ParseHoliday reads "2027-04-02", "12-25" or "2027-12-24..2028-01-02". Its error says what the text must be.
-func ParseHoliday(text string) (Holiday, error) {
-	first, last, isRun := strings.Cut(text, "..")
-	if !isRun {
-		last = first
-	}
+// CheckHoliday takes a run of whole local days: "2027-04-02", "12-25" or "2027-12-24..2028-01-02". Its error says what the text must be.
+func CheckHoliday(text string) error {
+	first, last := ends(text)
 	for _, layout := range []string{time.DateOnly, everyYear} {
 		_, badFirst := time.Parse(layout, first)
 		_, badLast := time.Parse(layout, last)
 		if badFirst == nil && badLast == nil && (first <= last || layout == everyYear) {
-			return Holiday{layout, first, last}, nil
+			return nil
 		}
 	}
-	return Holiday{}, errors.New(`a date such as "2027-04-02", "12-25" for every year, or a run such as "12-24..01-02"`)
+	return errors.New(`a date such as "2027-04-02", "12-25" for every year, or a run such as "12-24..01-02"`)
 }
 
-func (h Holiday) covers(local time.Time) bool {
-	date := local.Format(h.layout)
-	if h.first > h.last { // It runs over the new year.
-		return date >= h.first || date <= h.last
+// covers takes a holiday that has been checked, and a date with its year. It parses nothing, since every call asks.
+func covers(holiday, date string) bool {
+	first, last := ends(holiday)
+	if len(first) == len(everyYear) {
+		date = date[len(date)-len(everyYear):]
 	}
-	return h.first <= date && date <= h.last
+	if first > last { // It runs over the new year.
+		return date >= first || date <= last
+	}
+	return first <= date && date <= last
+}
+
+func ends(holiday string) (first, last string) {
+	first, last, isRun := strings.Cut(holiday, "..")
+	if !isRun {
+		last = first
+	}
+	return first, last
+}
+
+// MaxPeriodBytes is the most that a new period's text may have.
+const MaxPeriodBytes = 255
+
+// longPeriods has, by their texts, the longer ones that an earlier release stored. Those bound it.
+var longPeriods sync.Map
+
+func checkedPeriod(text string) Period {
+	if len(text) <= MaxPeriodBytes {
+		p, _ := ParsePeriod(text)
+		return p
+	}
+	p, parsed := longPeriods.Load(text)
+	if !parsed {
+		p, _ = ParsePeriod(text)
+		longPeriods.Store(text, p)
+	}
+	return p.(Period)
 }
 
 // zones keeps those that have been loaded. The time zone database bounds it.
@@ -121,11 +146,9 @@ func Open(now time.Time, zoneName string, periods, holidays []string) bool {
 	}
 	local := now.In(zone)
 	today, minute := local.Weekday(), 60*local.Hour()+local.Minute()
+	date := local.Format(time.DateOnly)
 	return slices.ContainsFunc(periods, func(text string) bool {
-		p, _ := ParsePeriod(text)
+		p := checkedPeriod(text)
 		return p.days[today] && p.from <= minute && minute < p.to || p.days[(today+6)%7] && minute+day < p.to
-	}) && !slices.ContainsFunc(holidays, func(text string) bool {
-		h, err := ParseHoliday(text)
-		return err == nil && h.covers(local)
-	})
+	}) && !slices.ContainsFunc(holidays, func(text string) bool { return covers(text, date) })
 }

@@ -27,7 +27,7 @@ func TestBadTextsAreRefused(t *testing.T) {
 		}
 	}
 	for _, text := range []string{"", "2027-02-29", "25-12", "1-2", "2027-02-02..2027-01-01", "12-24..2028-01-02"} {
-		if _, err := ParseHoliday(text); err == nil {
+		if err := CheckHoliday(text); err == nil {
 			t.Errorf("the holiday %q passes", text)
 		}
 	}

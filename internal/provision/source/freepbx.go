@@ -37,7 +37,7 @@ var freePBX = system{
 			r.remarkIf(tech != "virtual", "a device that does not use SIP is left out of its extension")
 		case r.cell("md5_cred") != "":
 			phone.HA1, phone.Realm = r.cell("md5_cred"), "asterisk"
-		default:
+		case !strings.EqualFold(strings.TrimSpace(r.cell("secret")), "REGEN"): // That word asks FreePBX to make one up.
 			phone.Password = r.cell("secret")
 		}
 		if r.on("voicemail_enable") {

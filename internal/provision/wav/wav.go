@@ -42,6 +42,10 @@ func Decode(file []byte, limit time.Duration) ([]byte, error) {
 	if f.Channels == 0 || f.Rate < rate || f.Rate > 384000 {
 		return nil, fmt.Errorf("it has %d channels at %d Hz; save it at 8,000 to 384,000 Hz", f.Channels, f.Rate)
 	}
+	// The header does not say which end of a wider frame is padding.
+	if int(f.FrameSize) > size*int(f.Channels) && f.Bits == 24 {
+		return nil, fmt.Errorf("its samples of %d bits are padded to %d bytes; save it as 16-bit PCM", f.Bits, f.FrameSize/f.Channels)
+	}
 	frames := len(data) / size / int(f.Channels)
 	if length := time.Duration(frames) * time.Second / time.Duration(f.Rate); length > limit || length < 20*time.Millisecond {
 		return nil, fmt.Errorf("it lasts %v; music must last between 20ms and %v", length.Round(time.Millisecond), limit)
@@ -74,6 +78,10 @@ func parse(file []byte) (f format, data []byte, err error) {
 				f.Tag = binary.LittleEndian.Uint16(content[24:])
 			}
 		case "data":
+			// One that streams may instead leave the lengths as they are with no audio.
+			if whole := int(binary.LittleEndian.Uint32(file[4:])); length == 0 && whole != len(file)-8 {
+				content = rest[8:]
+			}
 			return f, content, nil
 		}
 		rest = rest[min(8+length+length%2, len(rest)):]

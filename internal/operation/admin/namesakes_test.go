@@ -41,11 +41,12 @@ func TestANamesakeSeesNoRecordOfATenantWhoseDeletionWasNotDated(t *testing.T) {
 
 func TestARestoreKeepsANamesakesRecordsApart(t *testing.T) {
 	old, restored := newHarness(t), newHarness(t)
-	theirs := records.Record{ID: "theirs", Tenant: "acme", StartedAt: time.Now().Add(-time.Minute), EndedAt: time.Now()}
-	must(old.text(old.client, "DELETE", "/v1/tenants/acme", ""))
-	must(old.text(old.client, "PUT", "/v1/tenants/acme", `{"domain":"acme.example"}`))
+	theirs := records.Record{ID: "theirs", Tenant: "again", StartedAt: time.Now().Add(-time.Minute), EndedAt: time.Now()}
+	must(old.text(old.client, "PUT", "/v1/tenants/again", `{"domain":"again.example"}`))
+	must(old.text(old.client, "DELETE", "/v1/tenants/again", ""))
+	must(old.text(old.client, "PUT", "/v1/tenants/again", `{"domain":"again.example"}`))
 	must(restored.client.Change(t.Context(), directory.Change{File: must(api.Fetch[directory.File](t.Context(), old.client, api.Request{Path: "/v1/export/complete"}))}))
-	restored.records = []records.Record{theirs, {ID: "own", Tenant: "acme", StartedAt: time.Now(), EndedAt: time.Now()}}
-	client, _ := restored.issue(api.Grant{Name: "acme", Tenant: "acme"})
+	restored.records = []records.Record{theirs, {ID: "own", Tenant: "again", StartedAt: time.Now(), EndedAt: time.Now()}}
+	client, _ := restored.issue(api.Grant{Name: "again", Tenant: "again"})
 	restored.expect(client, "theirs", []exchange{{"GET /v1/records", "", 200, "own"}})
 }

@@ -1,21 +1,23 @@
 package call
 
 import (
+	"cmp"
 	"fmt"
 
+	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
+	"stayline/internal/call/routing"
 	"stayline/internal/media"
-	"stayline/internal/sip/sdp"
 )
 
 // A mixer converts between Opus and G.711 for two ends that cannot be brought to share a codec.
 
 // convert has that done for two legs, if they need it and a server has room, and reports whether it is done.
 func (s *step) convert(a, b *leg.Leg) bool {
-	if !a.Converted(b) && leg.NeedConversion(s.View, &a.Session, &b.Session) {
+	if !a.Converted(b) && leg.NeedConversion(s.View, &a.Session, &b.Session, s.seeksHelp()) {
 		id := media.NewMixID(string(s.Record.ID), fmt.Sprint(a.ID, b.ID, s.Now.UnixNano()))
-		mix := new(id.Start(s.View, id.Place(s.View, a.Audio.Anchor.Addr())))
+		mix := new(id.Start(s.View, cmp.Or(id.Place(s.View, a.Audio.Anchor.Addr()), a.Audio.Anchor.Addr())))
 		a.Audio.Conversion, b.Audio.Conversion = mix, mix
 		s.Note(leg.Agreed)
 	}
@@ -44,14 +46,17 @@ func (s *step) matchCodecs(waiting, target *leg.Leg) pairing.Match {
 	return match
 }
 
-// offerOpus rings a phone once more that has refused an offer without Opus, and reports whether it does. The first offer
-// has only the caller's codecs, or a phone that prefers Opus would take a mixer's time for nothing.
-func (d *dialler) offerOpus(s *step, l *leg.Leg) bool {
-	offered := l.Out.Offer.Codecs
-	if d.WithOpus || !l.IsPhone() || offered.Has(sdp.Opus) || leg.Playable(s.leg(d.For).Session.Codecs()) == nil || !leg.MayConvert(s.View) {
+// offerMore rings an end that has refused our codecs once more, if a mixer has others, and reports whether it does. The first
+// offer has only the caller's codecs, or an end that prefers another would take a mixer's time for nothing.
+func (d *dialler) offerMore(s *step, l *leg.Leg, shed routing.Shed) bool {
+	if leg.Playable(s.leg(d.For).Session.Codecs()) == nil || !l.MayBeOfferedMore(s.View) {
 		return false
 	}
-	d.WithOpus = true
-	bridge{s}.Redial(l)
+	if d.Widened = true; l.IsPhone() {
+		huntLegs{s}.ringDevice(l.Place.Branch, l.Phone(), l.Out.URI, l.Path)
+	} else {
+		d.branchOf(l).Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: shed})
+	}
+	s.leave(l)
 	return true
 }

@@ -23,6 +23,8 @@ const (
 	hostPatience = 4 * time.Second
 	// askAgain is when a lookup without an answer is taken for lost.
 	askAgain = time.Second
+	// deflection is the reason (RFC 5806) for a callee's own forward.
+	deflection = "deflection"
 )
 
 // dialler rings the targets of a hunt for one waiting leg, and connects it to the first that answers. The methods that
@@ -40,8 +42,8 @@ type dialler struct {
 	// Since is when the hunt began.
 	Since time.Time `cbor:"8,keyasint,omitzero"`
 
-	// WithOpus says that a phone has refused the caller's codecs.
-	WithOpus bool     `cbor:"150,keyasint,omitempty" level:"2"`
+	// Widened says that a callee has refused the caller's codecs.
+	Widened  bool     `cbor:"150,keyasint,omitempty" level:"2"`
 	Sleepers sleepers `cbor:"160,keyasint,omitempty" level:"2"`
 
 	signatures map[LegID]*signature
@@ -67,7 +69,7 @@ func (d *dialler) settle(s *step) {
 	for s.Hunt != nil { // A transfer that fails, or a script, may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
 		if !over {
-			if branch, found := s.Hunt.Scripted(); found && s.Hunt.answerBy(s, branch) {
+			if branch, found := s.Hunt.Scripted(huntLegs{s}); found && s.Hunt.answerBy(s, branch) {
 				continue
 			}
 			return
@@ -87,7 +89,7 @@ func (d *dialler) settle(s *step) {
 func (d *dialler) answerBy(s *step, branch int) bool {
 	waiting, b := s.leg(d.For), d.Branches[branch]
 	switch {
-	case !s.mayRunScripts(), s.offering():
+	case !s.mayRunScripts(), s.offering(), s.Transfer == nil && b.Reason == deflection && isForItsDialler(b.Target):
 		b.Fail(routing.NotFound, false)
 		return true
 	case transfers{s}.inDoubt(s.Now):
@@ -112,6 +114,11 @@ func (d *dialler) answerBy(s *step, branch int) bool {
 	s.startScript(waiting, s.programFor(target, waiting.Party), target, d)
 	s.settleScript()
 	return true
+}
+
+// isForItsDialler reports whether a target does something on behalf of the phone that calls it. No callee can ask for that.
+func isForItsDialler(target routing.Target) bool {
+	return target.Kind == routing.Slot || target.Kind == routing.Parking || target.Kind == routing.Supervised
 }
 
 func (d *dialler) resolved(s *step, e Resolved) {
@@ -173,13 +180,18 @@ func (d *dialler) dialPhone(s *step, branch int, phone Phone, contact registrar.
 	}) != nil || d.mustWake(s, branch, phone, contact) {
 		return
 	}
-	way, found := path.ToPhone(s.View, s.Home, contact)
-	if !found || s.legsSoFar() >= maxLegs {
+	if way, found := path.ToPhone(s.View, s.Home, contact); found {
+		huntLegs{s}.ringDevice(branch, phone, contact.URI, way)
+	}
+}
+
+func (s huntLegs) ringDevice(branch int, phone Phone, uri string, way path.Path) {
+	if s.legsSoFar() >= maxLegs {
 		return
 	}
 	tenant, _ := s.Directory.Tenant(phone.Tenant)
-	l := huntLegs{s}.add(branch, routing.Party{Tenant: phone.Tenant, Extension: phone.Extension}, way)
-	if l.Target, l.Remote = contact.URI, "<"+sip.URI(phone.Extension, tenant.Domain)+">"; way.Guessed {
+	l := s.add(branch, routing.Party{Tenant: phone.Tenant, Extension: phone.Extension}, way)
+	if l.Target, l.Remote = uri, "<"+sip.URI(phone.Extension, tenant.Domain)+">"; way.Guessed {
 		l.Life.Reroute()
 	}
 }
@@ -199,7 +211,7 @@ func (d *dialler) prepareInvites(s *step) {
 		if l.State != leg.Preparing || unready(l) || d.signatures[l.ID].awaited() || s.Verifying.holdsUp(s, l) {
 			continue
 		}
-		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops, WithOpus: d.WithOpus && l.IsPhone()}
+		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops, Widened: d.Widened}
 		if d.branchOf(l).Target.Emergency {
 			out.Location = d.Location.at(l, "").Document
 		}
@@ -306,18 +318,26 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 		return
 	}
 	d.hasRefusal = true
-	if routing.FromStatus(res.StatusCode) == routing.Incompatible && d.offerOpus(s, l) {
+	shed := routing.ShedNothing
+	if b.Target.Emergency {
+		shed = d.Location.at(l, provisionedLocation(s.Directory, d.caller(s))).shedFor(res.StatusCode)
+	}
+	if routing.FromStatus(res.StatusCode) == routing.Incompatible && d.offerMore(s, l, cmp.Or(shed, l.Place.Shed)) {
+		return
+	}
+	if res.IsRedirection() && b.Target.Intercom {
+		d.failed(s, l, routing.Unreachable, false)
 		return
 	}
 	if contacts := sip.Contacts(&res.MessageData); res.IsRedirection() && (l.IsPhone() || l.Party.Feature) && !b.Grouped && len(contacts) > 0 {
 		// Only the user counts, so that a phone's forward is routed and barred like its own calls.
-		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
+		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), deflection)
 		return
 	}
 	if l.LeftUDP() && l.Out.Location != nil {
 		d.retrySmaller(l) // The host may take the trunk's calls only over UDP.
 	}
-	if shed := d.Location.at(l, provisionedLocation(s.Directory, d.caller(s))).shedFor(res.StatusCode); b.Target.Emergency && shed != routing.ShedNothing {
+	if shed != routing.ShedNothing {
 		b.Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: shed})
 	}
 	failure := routing.FromStatus(res.StatusCode)
@@ -438,10 +458,10 @@ func (s huntLegs) Cancel(branch int) {
 }
 
 func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
-	if s.legsSoFar() >= maxLegs {
+	b, flow := s.Hunt.Branches[branch], attempt.Flow
+	if s.legsSoFar() >= maxLegs && !exemptFromLoops(b) {
 		return
 	}
-	b, flow := s.Hunt.Branches[branch], attempt.Flow
 	if !exemptFromLoops(b) && !b.Target.Feature && s.keepsReturning() {
 		b.Fail(routing.Loop, false)
 		return

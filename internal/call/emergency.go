@@ -36,7 +36,7 @@ func (c *call) exemptFromCounts(l *leg.Leg) bool {
 // exemptFromClearing reports whether the call goes on past its longest length, and rings on for a caller who does not respond.
 func (c *call) exemptFromClearing() bool { return c.seeksHelp() }
 
-// exemptFromLoops reports whether a branch is dialled although the call seems to come back through a carrier.
+// exemptFromLoops reports whether a branch is dialled although the call seems to come back through a carrier, or has had all its legs.
 func exemptFromLoops(b *hunt.Branch) bool { return b.Target.Emergency }
 
 // mayBeTransferred is false for a call that would take its exemptions to somebody else.

@@ -330,6 +330,7 @@ func TestRecordSaysHowTheCallWentAndEnded(t *testing.T) {
 		}
 		a := desk.Dial(outside)
 		w.rings(carrier).Refuse(488, "")
+		w.rings(carrier).Refuse(488, "") // The second offer has both laws of G.711.
 		expect(w, "a refusal", facts(a), "488   488 488\n")
 		a, _ = w.connect(desk, outside, carrier)
 		a.HangUp()

@@ -278,7 +278,7 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	path, target := t.Path(parent), target.At(w.Now)
 	member := parent != root && path[0].Target.Kind == routing.Group && reason == ""
 	grouped := member || parent != root && path[0].Grouped
-	if len(path) >= maxDepth || grouped && len(t.Branches) >= maxBranches || slices.ContainsFunc(path, func(b *Branch) bool { return b.Target.Same(target) }) {
+	if len(path) >= maxDepth || grouped && !t.hasRoom(w, target) || slices.ContainsFunc(path, func(b *Branch) bool { return b.Target.Same(target) }) {
 		t.Branches[parent].Fail(routing.Loop, true)
 		return
 	}
@@ -306,6 +306,12 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	t.Branches, t.gather = append(t.Branches, b), w.Now.Add(gatherTime)
 }
 
+// hasRoom is true past maxBranches for the way to an emergency service. Each step of that gets one branch.
+func (t *Tree) hasRoom(w World, target routing.Target) bool {
+	return len(t.Branches) < maxBranches ||
+		routing.IsEmergency(w.Directory, target, w.Now) && !slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Target.Same(target) })
+}
+
 // Advance moves every branch as far as it can go. Once nobody is left to try, it returns why.
 func (t *Tree) Advance(w World) (failure routing.Failure, over bool) {
 	for i := 0; i < len(t.Branches) && !t.Branches[0].Closed; i++ {
@@ -317,10 +323,15 @@ func (t *Tree) Advance(w World) (failure routing.Failure, over bool) {
 }
 
 // Scripted returns a branch that the cluster itself is to answer, if Advance has stopped at one. It waits for an emergency
-// service that is being tried beside it.
-func (t *Tree) Scripted() (branch int, found bool) {
+// service that is being tried beside it, or has the caller in its queue.
+func (t *Tree) Scripted(legs Legs) (branch int, found bool) {
+	for i, b := range t.Branches {
+		if b.Target.Emergency && !b.Closed && (!b.stuck || legs.Rang(i)) {
+			return 0, false
+		}
+	}
 	branch = slices.IndexFunc(t.Branches, func(b *Branch) bool { return !b.Closed && b.Target.IsScripted() && b.Next != exhausted })
-	return branch, branch >= 0 && !slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Target.Emergency && !b.Closed && !b.stuck })
+	return branch, branch >= 0
 }
 
 // advance moves one branch a step, and reports whether it did.

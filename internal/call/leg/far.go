@@ -28,6 +28,8 @@ type Far struct {
 	Offered sdp.Codecs
 	// Asked says that an INVITE of ours to it is pending.
 	Asked bool
+	// Emergency says that it is an emergency service.
+	Emergency bool
 	// Anchor is set once its audio may pass. Spare is the one that it is moving to, or has just left.
 	Anchor, Spare netip.AddrPort
 	// Music is what it has this end hear while it holds; nil for the call's.
@@ -36,7 +38,7 @@ type Far struct {
 
 // AsFar returns the leg as the other of a pair sees it.
 func (l *Leg) AsFar() Far {
-	far := Far{Source: OtherEnd, Answered: l.State == Up, Session: l.Session, Asked: l.Out != nil, Music: l.Audio.Music}
+	far := Far{Source: OtherEnd, Answered: l.State == Up, Session: l.Session, Asked: l.Out != nil, Emergency: l.Place.Emergency, Music: l.Audio.Music}
 	if l.In != nil {
 		far.Offered = l.In.Offer.Codecs
 	}

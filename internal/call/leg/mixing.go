@@ -21,14 +21,14 @@ func (l *Leg) Mixable() bool {
 	return first >= 0 && PlayerOffer.Has(codecs[first])
 }
 
-// MayConvert reports whether the cluster can take on another conversion.
-func MayConvert(view *cluster.View) bool {
-	return view.Level >= level.Two && media.MixID{}.Place(view, netip.Addr{}).IsValid()
+// mayConvert reports whether the cluster can take on another conversion. Full mixers still take an emergency call's.
+func mayConvert(view *cluster.View, emergency bool) bool {
+	return view.Level >= level.Two && (emergency || media.MixID{}.Place(view, netip.Addr{}).IsValid())
 }
 
 // NeedConversion reports whether two ends share no codec, and a mixer could convert between theirs.
-func NeedConversion(view *cluster.View, a, b *session.Session) bool {
-	return convertible(a, b) && MayConvert(view)
+func NeedConversion(view *cluster.View, a, b *session.Session, emergency bool) bool {
+	return convertible(a, b) && mayConvert(view, emergency)
 }
 
 func convertible(a, b *session.Session) bool {
@@ -55,8 +55,25 @@ func (l *Leg) Sees(other *Leg) Far {
 
 // widen adds to the codecs of a first INVITE those to which a mixer can convert them.
 func (o *Outgoing) widen(s Side, codecs sdp.Codecs) sdp.Codecs {
-	if (o.WithOpus || !codecs.Has(sdp.PCMU) && !codecs.Has(sdp.PCMA)) && Playable(codecs) != nil && MayConvert(s.View) {
-		return codecs.WithRenumbered(PlayerOffer)
+	if o.Widened || !codecs.Has(sdp.PCMU) && !codecs.Has(sdp.PCMA) {
+		return s.widest(s.View, codecs)
 	}
 	return codecs
+}
+
+// widest leaves Opus out for a carrier, unless the call is an emergency.
+func (l *Leg) widest(view *cluster.View, codecs sdp.Codecs) sdp.Codecs {
+	switch {
+	case Playable(codecs) == nil || !mayConvert(view, l.Place.Emergency):
+		return codecs
+	case l.IsPhone() || l.Place.Emergency:
+		return codecs.WithRenumbered(PlayerOffer)
+	}
+	return codecs.WithRenumbered(PlayerOffer.Without(sdp.Codecs{sdp.Opus}))
+}
+
+// MayBeOfferedMore reports whether a mixer could convert to a codec that the first INVITE lacked.
+func (l *Leg) MayBeOfferedMore(view *cluster.View) bool {
+	offered := l.Out.Offer.Codecs
+	return slices.ContainsFunc(l.widest(view, offered).Without(offered), sdp.Codec.Voice)
 }

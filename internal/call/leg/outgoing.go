@@ -78,8 +78,8 @@ type Outgoing struct {
 	Early early `cbor:"40,keyasint,omitzero"`
 	// AskOnly says that its copies must not make the end ring, unless it does already. If no end does, the call is over.
 	AskOnly bool `cbor:"42,keyasint,omitempty" level:"2"`
-	// WithOpus has Prepare offer that too.
-	WithOpus bool `cbor:"-"`
+	// Widened has Prepare offer all to which a mixer can convert.
+	Widened bool `cbor:"-"`
 	// Unheard is set by an heir. A 200 of that time may have died with the owner, after waiting behind a slow save.
 	Unheard liveness.Outage `cbor:"-"`
 	// quiet counts the calls of CountQuiet since the end's last sign of life.
@@ -110,6 +110,9 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	if waiting.State == Up {
 		// The waiting end can be offered another codec, if the new one has none of those in use.
 		codecs = waiting.Session.Wants().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
+		if len(codecs.Keypad()) > 0 { // Keys must have the rate of the speech (RFC 4733 §2.1).
+			codecs = codecs.WithRenumbered(PlayerOffer.Keypad())
+		}
 	}
 	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered) {
 		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.

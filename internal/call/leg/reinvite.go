@@ -186,7 +186,7 @@ func (s offers) refused() {
 // checkCodecs ends a call whose ends share no codec, once both have refused to change.
 func (s offers) checkCodecs() {
 	own, far := &s.Session, s.far()
-	if own.RefusesChange && far.Session.RefusesChange && own.Codecs().Shared(far.Session.Codecs()) == nil && !NeedConversion(s.View, own, &far.Session) {
+	if own.RefusesChange && far.Session.RefusesChange && own.Codecs().Shared(far.Session.Codecs()) == nil && !NeedConversion(s.View, own, &far.Session, s.Place.Emergency || far.Emergency) {
 		s.Call.End(routing.Incompatible, s.Now)
 	}
 }

@@ -25,23 +25,22 @@ const (
 	ShedAll
 )
 
-// maxEmergencySteps bounds the destinations that IsEmergency follows.
-const maxEmergencySteps = 32
-
-// IsEmergency reports whether a target rings an emergency number at once, even through groups and forwards. It is cheap,
-// for a server in overload.
+// IsEmergency reports whether a target rings an emergency number at once, even through groups and forwards. It follows each
+// destination once, so it is cheap enough for a server in overload.
 func IsEmergency(dir directory.Directory, first Target, now time.Time) bool {
-	targets := []Target{first}
+	targets, followed := []Target{first}, map[[2]string]bool{}
 	for i := 0; i < len(targets); i++ {
 		target := targets[i].At(now)
 		if target.Emergency {
 			return true
 		}
 		for n, member := range target.Members {
-			if len(targets) > maxEmergencySteps || target.InOrder && n > 0 {
+			if target.InOrder && n > 0 {
 				break
 			}
-			targets = append(targets, Follow(dir, target.Tenant, member))
+			if name := [2]string{target.Tenant, string(member)}; !followed[name] {
+				followed[name], targets = true, append(targets, Follow(dir, target.Tenant, member))
+			}
 		}
 	}
 	return false

@@ -2,7 +2,7 @@
 
 Each file here gives one design decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry speaks of the code as it then was. [The documentation](../docs/README.md) describes the product as it is.
 
-**Bugs are in [bugs/](bugs)**, one file each, with the cause, the fix and the test. The open ones are listed under [known issues](../docs/known-issues.md).
+**Bugs are in [bugs/](bugs)**, one file each, with the cause, the fix and the test. The open ones are listed under [known issues](../README.md#known-issues).
 
 If you read only five entries, take [call-as-one-value](call-as-one-value.md), [short-lease](short-lease.md), [standbys](standbys.md), [adopting-connections](adopting-connections.md) and [ledger](ledger.md).
 *The specification* is what the product was first asked to do, and [the list of promises](../test/repro/promises.md) gives its points.

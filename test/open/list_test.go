@@ -20,6 +20,7 @@ type shows string
 const (
 	always    shows = "always"
 	sometimes shows = "sometimes"
+	slow      shows = "slow"
 	large     shows = "large"
 )
 
@@ -39,8 +40,8 @@ func openBugs(t *testing.T) (bugs []bug) {
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
 		}
-		if len(words) < 2 || !slices.Contains([]shows{always, sometimes, large}, shows(words[1])) {
-			t.Fatalf("bugs.txt: the line %q must give a name and then always, sometimes or large", line)
+		if len(words) < 2 || !slices.Contains([]shows{always, sometimes, slow, large}, shows(words[1])) {
+			t.Fatalf("bugs.txt: the line %q must give a name and then always, sometimes, slow or large", line)
 		}
 		if len(words) == 2 {
 			words = append(words, "test/repro/"+words[0])
@@ -51,9 +52,10 @@ func openBugs(t *testing.T) (bugs []bug) {
 }
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
-	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
+	page, err := os.ReadFile(filepath.Join(root, "README.md"))
 	nettest.Must(t, err)
-	described := regexp.MustCompile(`journal/bugs/[\w-]+\.md`).FindAllString(string(page), -1)
+	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
+	described := regexp.MustCompile(`journal/bugs/[\w-]+\.md`).FindAllString(section, -1)
 	for _, b := range openBugs(t) {
 		if _, err := os.Stat(filepath.Join(root, b.journal())); err != nil {
 			t.Error(err)

@@ -22,7 +22,7 @@ const (
 	limitLarge = 45 * time.Minute
 )
 
-var onlyLarge = flag.Bool("large", false, "run the tests that need the whole machine, in place of the others")
+var onlyLarge = flag.Bool("large", false, "run the tests that are slow or need the whole machine, in place of the others")
 
 // shown matches what a script, the lab or a Go test prints when its bug shows.
 var shown = regexp.MustCompile(`(?m)^(BUG: |FAILED |\s*--- FAIL: ).*`)
@@ -36,7 +36,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 	}
 	environment := builtOnce(t)
 	for _, b := range openBugs(t) {
-		if (b.shows == large) != *onlyLarge {
+		if (b.shows == large || b.shows == slow) != *onlyLarge {
 			continue
 		}
 		t.Run(b.name, func(t *testing.T) {

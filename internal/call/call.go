@@ -106,6 +106,8 @@ func Decode(data []byte) (Machine, error) {
 
 func (c *call) Offer() { c.Offered = true }
 
+func (c *call) Confidential() bool { return c.Script != nil }
+
 func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {

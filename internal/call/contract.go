@@ -312,6 +312,8 @@ type Machine interface {
 	Dialogs() []lamps.Dialog
 	// Encode returns what a stranger needs in order to go on with the call.
 	Encode(level.Level) []byte
+	// Confidential reports whether that may have keys that a caller has typed, such as a PIN.
+	Confidential() bool
 	// Offer comes before the save by which its owner hands it over.
 	Offer()
 }

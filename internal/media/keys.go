@@ -23,6 +23,8 @@ type Press struct {
 	// SSRC and Timestamp are those of its first packet.
 	SSRC      uint32 `cbor:"2,keyasint,omitempty"`
 	Timestamp uint32 `cbor:"3,keyasint,omitempty"`
+	// Fresh says that the listener has heard it begin, so it is no part of an earlier press, whatever its timestamp.
+	Fresh bool `cbor:"4,keyasint,omitempty" level:"3"`
 }
 
 // Continues reports whether it is the earlier press, or a later segment of that (RFC 4733 §2.5.1.3).
@@ -67,9 +69,9 @@ func (k *Keys) Take(report *Keyed) string {
 	for _, press := range report.Presses[min(int(k.Count-report.First), len(report.Presses)):] {
 		if k.Count++; press.Key == Gap {
 			add(Gap)
-		} else if !press.Continues(k.Last) {
+		} else if press.Fresh || !press.Continues(k.Last) {
 			add(press.Key)
-			k.Last = press
+			k.Last = Press{Key: press.Key, SSRC: press.SSRC, Timestamp: press.Timestamp}
 		}
 	}
 	return string(keys)

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"stayline/internal/media"
+	"stayline/internal/sip/txn"
 )
 
 const (
 	// keyTime is the longest pause between two keys of one entry.
 	keyTime = 3 * time.Second
-	// echoTime is how long a key may take to come by its second way.
-	echoTime = 5 * time.Second
+	// echoTime is how long a key may take to come by its second way: while it is held, and while its INFO is repeated.
+	echoTime = 5*time.Second + txn.Timeout
 	maxTyped = 64
 
 	// suspect stands before a key that came so soon after a media.Gap that it may belong with keys lost there.
@@ -62,6 +63,21 @@ func (k *keypad) press(key byte, way Way, now time.Time) {
 	}
 	k.add(key)
 	k.At, k.Unechoed = now, k.Unechoed[max(0, len(k.Unechoed)-maxTyped):]+string(key)
+}
+
+// interrupted keeps the time of a fault from counting against the keys that it held up. It returns how long those may take.
+func (k *keypad) interrupted(now time.Time) time.Duration {
+	abandoned := now.Sub(k.At) > txn.Timeout-txn.T2 // The phone may have sent an INFO's last copy.
+	if k.Unechoed != "" {
+		k.At = now
+	}
+	if k.Way != ByInfo {
+		return keyTime
+	}
+	if abandoned {
+		k.press(media.Gap, ByInfo, now.Add(txn.T2))
+	}
+	return txn.T2 + keyTime
 }
 
 // add ends a full buffer with a mark, so that no entry is taken without the keys that did not fit.

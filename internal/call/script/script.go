@@ -393,6 +393,7 @@ func (s *Script) Interrupted(now time.Time) {
 		s.Press(string(media.Gap), ByAudio, now)
 	}
 	s.Recording.heard = now
+	patience := s.Keypad.interrupted(now)
 	switch doing := s.Doing(); {
 	case s.Until.IsZero():
 	case doing == Gathers && s.Verbs[0].Urgent:
@@ -401,7 +402,7 @@ func (s *Script) Interrupted(now time.Time) {
 			s.enter(fresh, time.Time{})
 		}
 	case doing == Gathers && s.Phase == waiting:
-		s.enter(waiting, txn.Latest(s.Until, now.Add(keyTime)))
+		s.enter(waiting, txn.Latest(s.Until, now.Add(patience)))
 	case doing == Asks:
 		s.Until = now.Add(askTime)
 	case doing == Records && s.Phase == closing:

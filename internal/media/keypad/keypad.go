@@ -101,6 +101,7 @@ func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
 	case ahead <= 0 && last.Key != 0 && last.SSRC == e.SSRC && int16(e.sequence-last.sequence) < 0:
 		l.gap() // A later press has overtaken all of it.
 	default:
+		e.Fresh = e.marked && !e.ended || !hidden && last.Key != 0
 		copy(l.recent[1:], l.recent[:])
 		*last = e
 		l.add(e.Press)
@@ -139,6 +140,8 @@ func parse(p packet.RTP) (e event, isPress bool) {
 func (r *event) includes(e event) bool {
 	switch after := int16(e.sequence - r.sequence); {
 	case e.Key != r.Key || e.SSRC != r.SSRC:
+		return false
+	case after > 0 && !e.ended && (r.ended || e.marked && e.duration < r.duration): // Some ends give every press one timestamp.
 		return false
 	case e.Continues(r.Press) || e.timestamp-r.Timestamp <= r.timestamp-r.Timestamp:
 		return true

@@ -137,8 +137,8 @@ func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 		for _, scope := range w.Machine.Uses() {
 			write.Uses = append(write.Uses, string(scope))
 		}
-		write.Value, write.Absorbed = s.sealer.seal(write.ID, w.Machine.Encode(s.env.View.Level)), w.Machine.Absorbed()
-		write.Audio = s.sealer.seal(write.ID, write.Audio)
+		write.Value, write.Absorbed = s.sealer.seal(write.ID, w.Machine.Encode(s.env.View.Level), w.Machine.Confidential()), w.Machine.Absorbed()
+		write.Audio = s.sealer.seal(write.ID, write.Audio, w.Machine.Confidential()) // An anchor's Spec has the last key.
 	}
 	if w.Record != nil {
 		write.Record = codec.Encode(level.Trim(s.env.View.Level, w.Record))

@@ -15,7 +15,7 @@ import (
 // sealedMark begins a sealed value. Any other begins with its codec's version.
 const sealedMark = 0xff
 
-// sealer keeps SRTP keys off the members' disks. Other values stay plain, since the log compresses those.
+// sealer keeps SRTP keys and typed PINs off the members' disks. Other values stay plain, since the log compresses those.
 // Its nonces are long enough to be drawn at random for every save in a cluster's life.
 type sealer struct {
 	aead   cipher.AEAD
@@ -31,8 +31,8 @@ func newSealer(secret keys.Secret) sealer {
 	return sealer{all[0], all[1:]}
 }
 
-func (s sealer) seal(id ident.CallID, value []byte) []byte {
-	if !sdp.NamesSuite(value) {
+func (s sealer) seal(id ident.CallID, value []byte, confidential bool) []byte {
+	if len(value) == 0 || !confidential && !sdp.NamesSuite(value) {
 		return value
 	}
 	sealed := make([]byte, 1+s.aead.NonceSize(), 1+s.aead.NonceSize()+len(value)+s.aead.Overhead())

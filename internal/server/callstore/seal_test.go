@@ -13,7 +13,7 @@ import (
 func TestOnlyTheClusterOpensACallsKeys(t *testing.T) {
 	s := newSealer(keys.NewSecret())
 	value := codec.Encode(media.SRTP{Suite: sdp.DefaultSuite, LocalKey: "the key itself"})
-	sealed := s.seal("a", value)
+	sealed := s.seal("a", value, false)
 	if opened, err := s.open("a", sealed); bytes.Contains(sealed, []byte("key itself")) || err != nil || !bytes.Equal(opened, value) {
 		t.Errorf("%q opens as %q, %v", sealed, opened, err)
 	}
@@ -34,7 +34,7 @@ func TestACallsKeysFollowAChangeOfTheSecret(t *testing.T) {
 	retired, _ := using.Retire()
 	value := codec.Encode(media.SRTP{Suite: sdp.DefaultSuite, LocalKey: "the key itself"})
 	opens := func(opener, saver keys.Secret) bool {
-		opened, _ := newSealer(opener).open("a", newSealer(saver).seal("a", value))
+		opened, _ := newSealer(opener).open("a", newSealer(saver).seal("a", value, false))
 		return bytes.Equal(opened, value)
 	}
 	if !opens(accepting, using) || !opens(retired, old) {
@@ -42,5 +42,13 @@ func TestACallsKeysFollowAChangeOfTheSecret(t *testing.T) {
 	}
 	if opens(old, retired) {
 		t.Error("the retired secret opens a new call")
+	}
+}
+
+func TestAConfidentialCallIsSealedWithoutSRTP(t *testing.T) {
+	s, value := newSealer(keys.NewSecret()), codec.Encode("8392057146")
+	sealed := s.seal("a", value, true)
+	if opened, err := s.open("a", sealed); bytes.Contains(sealed, []byte("8392057146")) || err != nil || !bytes.Equal(opened, value) {
+		t.Errorf("%q opens as %q, %v", sealed, opened, err)
 	}
 }

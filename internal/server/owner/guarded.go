@@ -66,6 +66,7 @@ func (g *guarded) Absorbed() []ident.CallID     { return get(g, g.machine.Absorb
 func (g *guarded) Deadline() time.Time          { return get(g, g.machine.Deadline) }
 func (g *guarded) Anchors() []media.Spec        { return get(g, g.machine.Anchors) }
 func (g *guarded) AwaitsAnswer() bool           { return get(g, g.machine.AwaitsAnswer) }
+func (g *guarded) Confidential() bool           { return get(g, g.machine.Confidential) }
 func (g *guarded) Uses() []call.Scope           { return get(g, g.machine.Uses) }
 func (g *guarded) Summary() cluster.CallSummary { return get(g, g.machine.Summary) }
 func (g *guarded) Dialogs() []lamps.Dialog      { return get(g, g.machine.Dialogs) }

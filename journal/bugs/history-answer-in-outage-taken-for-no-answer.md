@@ -1,0 +1,11 @@
+# A call that is answered in good time, in a short outage, is cancelled as unanswered if its ring time would have ended in that outage
+
+**Open.** Rank 2. No fix has been finished.
+
+**Who found it.** A model that tested records under faults and had written none of it.
+
+**How it showed:** as the outage ends the caller gets 480, and the phone, whose user has picked up, gets CANCEL and BYE. The record says `no_answer`.
+
+**Cause, as read in the code:** Owner.Resume (internal/server/owner/outages.go) gives each call the event Resumed before the messages that were kept. That step runs the timers, and faults.resumed (internal/call/faults.go) prolongs many of them but not the hunt's Branch.Until. So Tree.ringsOut (internal/call/hunt/hunt.go) ends the hunt before the 200, which came earlier, is read.
+
+**Test.** [The script](../../test/repro/history-answer-in-outage-taken-for-no-answer) has the steps, and is expected to fail.

@@ -1,15 +1,15 @@
-# One tenant's named sound replaced another's
+# A named sound was replaced in silence
 
-**Fixed.**
+**Fixed.** Found by a model that tested the API and had written none of it. `test/repro/api-named-sound-replaces-other-tenants` shows it.
 
-**Who found it.** A model that tested the API and had written none of it.
+**How it showed.** Other audio under a stored name changed a greeting, even another tenant's, and no dry run listed it.
 
-**How it showed.** A change that gave one tenant "welcome" changed another's greeting.
+**Cause.** All tenants share one set of names, and the difference left audio out.
 
-**Cause.** All tenants share one set of names for sounds.
+**Fix.** Whatever plays a replaced sound is listed as updated. The change is refused unless it names the sound for each tenant that plays it.
 
-**Fix.** A change that replaces a sound is refused if another tenant plays it. The names are still shared.
+**Test.** `TestASoundIsReplacedOnlyForThoseNamedAndIsListed`
 
-**Test.** `internal/provision/directory/history_test.go`.
+**Cost.** Two tenants cannot have different sounds of one name.
 
-**Cost.** The second tenant must choose another name.
+**On the way.** A set of names for each tenant would need a migration, and was not built.

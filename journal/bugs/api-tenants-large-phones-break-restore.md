@@ -1,15 +1,13 @@
-# Ten large phones made every backup unrestorable
+# Large phones broke every restore
 
-**Fixed.**
+**Fixed.** Found by a model that tested the API and had written none of it. `test/repro/api-tenants-large-phones-break-restore` shows it.
 
-**Who found it.** A model that tested the API and had written none of it.
-
-**How it showed.** The restore failed with "invalid store transaction".
+**How it showed.** With ten phones of 1 MB, `restore` failed with "invalid store transaction".
 
 **Cause.** A request to the store had eight chunks, whatever their size.
 
-**Fix.** Requests are bounded by bytes.
+**Fix.** A request also ends at 1 MiB.
 
-**Test.** `internal/provision/large_test.go`.
+**Test.** `TestManyOfTheLargestThingsAreStoredInOneChange`
 
-**Cost.** None.
+**Cost.** None that is known.

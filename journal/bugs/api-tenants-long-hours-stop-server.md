@@ -1,15 +1,13 @@
-# A tenant's long opening hours hung a server
+# Long opening hours hung a server
 
-**Fixed.**
+**Fixed.** Found by a model that tested the API and had written none of it. `test/repro/api-tenants-long-hours-stop-server` shows it.
 
-**Who found it.** A model that tested the API and had written none of it.
+**How it showed.** One call to 100 groups, each with a period of 1 MB, hung the call loop.
 
-**How it showed.** One call to groups with 1 MB of hours each stopped the call loop.
+**Cause.** A period had no limit, and each call parsed it.
 
-**Cause.** A period had no limit, and was parsed again for each target.
+**Fix.** A period has at most 255 bytes. A longer one that is stored or restored is parsed once. A call parses no holidays, and a list past its limit is not walked.
 
-**Fix.** Periods are bounded, and the work ends with a refusal.
+**Test.** `TestALongPeriodIsRefusedButRestored`
 
-**Test.** `internal/provision/directory/history_test.go`.
-
-**Cost.** Longer hours are refused.
+**Cost.** A stored period past the limit must be shortened before its thing is applied again. The first call to it still parses it on the loop.

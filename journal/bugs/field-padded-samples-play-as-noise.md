@@ -1,15 +1,13 @@
-# A WAV file with padded samples was stored as noise
+# Padded samples played as noise
 
-**Fixed.**
+**Fixed.** Found by a model that tested files from the field and had written none of it. `test/repro/field-padded-samples-play-as-noise` shows it.
 
-**Who found it.** A model that tested what users of other phone systems have reported and had written none of it.
-
-**How it showed.** A file from `arecord -f S24_LE` was accepted without a word.
+**How it showed.** A WAV with 24 bits in four bytes was stored as noise.
 
 **Cause.** The size of a frame was ignored.
 
-**Fix.** The reader heeds that size.
+**Fix.** It is refused with the cause, since its header does not say which end is padding.
 
-**Test.** `internal/provision/wav/header_test.go`.
+**Test.** `TestPaddedSamplesAreRefused`
 
-**Cost.** None.
+**Cost.** None that is known.

@@ -1,15 +1,13 @@
-# FreePBX's word for a new secret became each phone's password
+# FreePBX's REGEN became a password
 
-**Fixed.**
+**Fixed.** Found by a model that tested files from the field and had written none of it. `test/repro/field-regen-becomes-password` shows it.
 
-**Who found it.** A model that tested what users of other phone systems have reported and had written none of it.
+**How it showed.** Each imported phone registered with the password REGEN.
 
-**How it showed.** An import gave each phone the password REGEN.
+**Cause.** The word that asks for a random secret was taken as one.
 
-**Cause.** The importer took the word for a secret.
+**Fix.** It counts as no password, with the usual warning.
 
-**Fix.** The word is not taken for a password.
+**Test.** `TestFreePBXsRequestForASecretIsNoPassword`
 
-**Test.** `internal/provision/source/freepbx_test.go`.
-
-**Cost.** None.
+**Cost.** Phones that were imported so keep that password until it is changed.

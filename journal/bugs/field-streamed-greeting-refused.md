@@ -1,15 +1,13 @@
-# A streamed WAV file was refused as empty
+# A streamed greeting was refused
 
-**Fixed.**
+**Fixed.** Found by a model that tested files from the field and had written none of it. `test/repro/field-streamed-greeting-refused` shows it.
 
-**Who found it.** A model that tested what users of other phone systems have reported and had written none of it.
+**How it showed.** A WAV of 2 s was said to last 0 s.
 
-**How it showed.** A file of 2 s was refused because "it lasts 0s".
-
-**Cause.** Its header has the length 0.
+**Cause.** Its lengths were left at 0.
 
 **Fix.** Such a file is read to its end.
 
-**Test.** `internal/provision/wav/header_test.go`.
+**Test.** `TestAStreamWhoseLengthsAreZeroIsReadToItsEnd`
 
-**Cost.** None.
+**Cost.** None that is known.

@@ -1,15 +1,15 @@
-# Applying another cluster's export deleted a live tenant's sound
+# Another cluster's export deleted a live tenant's sound
 
-**Fixed.**
+**Fixed.** Found by a model that tested the operator's tools and had written none of it. `test/repro/operator-apply-of-other-export-deletes-sound` shows it.
 
-**Who found it.** A model that tested the operator's tools and had written none of it.
+**How it showed.** Applying a staging cluster's export erased messages and recordings, or closed a mailbox, and the dry run listed nothing.
 
-**How it showed.** A staging cluster's export erased messages and recordings, and said that nothing was deleted.
+**Cause.** A file's `former_tenants` and `former_mailboxes` were taken for a tenant that exists, whose notes then passed for a deleted namesake's.
 
-**Cause.** A file's later date of deletion was taken over for a tenant that exists.
+**Fix.** They count only for tenants that the cluster lacks. A deletion is also dated after the name's last one, whatever the clock says.
 
-**Fix.** A file's former tenants and mailboxes count only for tenants that the cluster lacks.
+**Test.** `TestAnotherClustersDeletionsLeaveALiveTenantAlone`
 
-**Test.** `internal/provision/directory/history_test.go`.
+**Cost.** None that is known.
 
-**Cost.** None. `TestARestoreKeepsANamesakesRecordsApart` had required the bug, and uses a tenant that the target lacks.
+**On the way.** `TestARestoreKeepsANamesakesRecordsApart` relied on the bug, since its target had the tenant. It was given a tenant that the target lacks.

@@ -1,15 +1,15 @@
-# Another cluster's export closed a live mailbox
+# Another cluster's export deleted a live tenant's sound
 
-**Fixed.**
+**Fixed.** Found by a model that tested the operator's tools and had written none of it. `test/repro/operator-dry-run-hides-closed-mailbox` shows it.
 
-**Who found it.** A model that tested the operator's tools and had written none of it.
+**How it showed.** Applying a staging cluster's export erased messages and recordings, or closed a mailbox, and the dry run listed nothing.
 
-**How it showed.** The mailbox closed for good, and the dry run listed nothing.
+**Cause.** A file's `former_tenants` and `former_mailboxes` were taken for a tenant that exists, whose notes then passed for a deleted namesake's.
 
-**Cause.** A file's higher count of closed mailboxes was taken over.
+**Fix.** They count only for tenants that the cluster lacks. A deletion is also dated after the name's last one, whatever the clock says.
 
-**Fix.** Those counts are taken only for tenants that the cluster lacks.
+**Test.** `TestAnotherClustersDeletionsLeaveALiveTenantAlone`
 
-**Test.** `internal/provision/directory/history_test.go`.
+**Cost.** None that is known.
 
-**Cost.** None.
+**On the way.** `TestARestoreKeepsANamesakesRecordsApart` relied on the bug, since its target had the tenant. It was given a tenant that the target lacks.

@@ -1,15 +1,15 @@
-# A dry run hid a replaced sound
+# A named sound was replaced in silence
 
-**Fixed.**
+**Fixed.** Found by a model that tested the operator's tools and had written none of it. `test/repro/operator-dry-run-hides-replaced-sound` shows it.
 
-**Who found it.** A model that tested the operator's tools and had written none of it.
+**How it showed.** Other audio under a stored name changed a greeting, even another tenant's, and no dry run listed it.
 
-**How it showed.** A greeting changed after a dry run that listed nothing.
+**Cause.** All tenants share one set of names, and the difference left audio out.
 
-**Cause.** The difference left sounds out.
+**Fix.** Whatever plays a replaced sound is listed as updated. The change is refused unless it names the sound for each tenant that plays it.
 
-**Fix.** A replaced sound is listed.
+**Test.** `TestASoundIsReplacedOnlyForThoseNamedAndIsListed`
 
-**Test.** `internal/provision/directory/history_test.go`.
+**Cost.** Two tenants cannot have different sounds of one name.
 
-**Cost.** None.
+**On the way.** A set of names for each tenant would need a migration, and was not built.

@@ -1,15 +1,13 @@
-# An imported number made every later backup unrestorable
+# An accepted import made every backup unrestorable
 
-**Fixed.**
+**Fixed.** Found by a model that tested the operator's tools and had written none of it. `test/repro/operator-imported-number-makes-backups-unrestorable` shows it.
 
-**Who found it.** A model that tested the operator's tools and had written none of it.
+**How it showed.** After the import of a number that a queue lists as an agent, or of a tenant whose country code is a short route, `restore` refused each backup.
 
-**How it showed.** A number that a queue listed as an outside agent was accepted, and the restore then refused it.
+**Cause.** Each rule was checked from one side only, and again in a restore.
 
-**Cause.** The import skipped a check that the restore made.
+**Fix.** Both sides are checked. A conflict that is stored already blocks no other change, and a backup is checked only for its form and references.
 
-**Fix.** A change is checked against what it would spoil, and a backup only for its form.
+**Test.** `TestAChangeIsCheckedAgainstWhatItWouldSpoil`
 
-**Test.** `internal/provision/directory/history_test.go`.
-
-**Cost.** Such an import is refused.
+**Cost.** Those two imports are refused.

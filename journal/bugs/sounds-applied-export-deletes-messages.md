@@ -1,15 +1,15 @@
-# An applied export deleted messages from every disk
+# Another cluster's export deleted a live tenant's sound
 
-**Fixed.**
+**Fixed.** Found by a model that tested the store of sound and had written none of it. `test/repro/sounds-applied-export-deletes-messages` shows it.
 
-**Who found it.** A model that tested the storage of sound and had written none of it.
+**How it showed.** Applying a staging cluster's export erased messages and recordings, or closed a mailbox, and the dry run listed nothing.
 
-**How it showed.** As in [the other finding of it](operator-apply-of-other-export-deletes-sound.md).
+**Cause.** A file's `former_tenants` and `former_mailboxes` were taken for a tenant that exists, whose notes then passed for a deleted namesake's.
 
-**Cause.** The same.
+**Fix.** They count only for tenants that the cluster lacks. A deletion is also dated after the name's last one, whatever the clock says.
 
-**Fix.** The same.
+**Test.** `TestAnotherClustersDeletionsLeaveALiveTenantAlone`
 
-**Test.** `internal/provision/directory/history_test.go`.
+**Cost.** None that is known.
 
-**Cost.** None.
+**On the way.** `TestARestoreKeepsANamesakesRecordsApart` relied on the bug, since its target had the tenant. It was given a tenant that the target lacks.

@@ -23,7 +23,7 @@ type Press struct {
 	// SSRC and Timestamp are those of its first packet.
 	SSRC      uint32 `cbor:"2,keyasint,omitempty"`
 	Timestamp uint32 `cbor:"3,keyasint,omitempty"`
-	// Fresh says that the listener has heard it begin, so it is no part of an earlier press, whatever its timestamp.
+	// Fresh says that the listener has heard it follow another, so it is no part of an earlier press, whatever its timestamp.
 	Fresh bool `cbor:"4,keyasint,omitempty" level:"3"`
 }
 

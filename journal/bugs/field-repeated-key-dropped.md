@@ -8,8 +8,10 @@
 
 **Cause.** The same key, SSRC and timestamp were always one press, both at the anchor and in the call, which uses that to join a press across a takeover.
 
-**Fix.** A later packet begins a new press if the last has ended, or if it is marked and its duration has started again. The anchor tells the call which presses it has heard begin, and the call joins only the others.
+**Fix.** A later packet begins a new press if the last has ended, or if it is marked and its duration has started again. The anchor tells the call which presses it has heard follow another, and the call joins only the others.
 
 **Test.** `TestPressesThatShareATimestampEachCount`.
 
 **Cost.** A new field of level 3 in an anchor's report.
+
+**What we guessed wrongly.** At first any marked packet began a new press, and an older test of the relay showed that a copy of it then counted twice across a takeover. So the first press that an heir hears is still joined to the last one taken, if both have one key and one timestamp.

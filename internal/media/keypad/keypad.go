@@ -101,7 +101,7 @@ func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
 	case ahead <= 0 && last.Key != 0 && last.SSRC == e.SSRC && int16(e.sequence-last.sequence) < 0:
 		l.gap() // A later press has overtaken all of it.
 	default:
-		e.Fresh = e.marked && !e.ended || !hidden && last.Key != 0
+		e.Fresh = !hidden && last.Key != 0 // The first may be a copy of one that the last holder heard.
 		copy(l.recent[1:], l.recent[:])
 		*last = e
 		l.add(e.Press)

@@ -14,6 +14,8 @@ import (
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
+	"stayline/internal/sip/push"
+	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/txn"
 )
 
@@ -45,7 +47,12 @@ type alarm struct {
 
 	posted bool
 	askAt  time.Time
+	// mobiles have been pushed. A desk stays in Desks while one of its own is awaited, and told has its devices that need no more.
+	mobiles sleepers
+	told    []deskDevice
 }
+
+type deskDevice struct{ desk, device string }
 
 // newAlarm returns nil if the tenant has asked for none.
 func newAlarm(dir directory.Directory, id ident.CallID, caller routing.Party, target routing.Target, now time.Time) *alarm {
@@ -87,6 +94,7 @@ func (a *alarm) alerted() {
 func (a *alarm) prolong(now time.Time) {
 	if a != nil && len(a.Desks) > 0 {
 		a.Until = txn.Earliest(now.Add(deskTime), a.Alert.At.Add(AlertTime))
+		a.mobiles = nil // None could register.
 	}
 }
 
@@ -113,20 +121,61 @@ func (a *alarm) settle(s *step) (over bool) {
 	return len(a.Desks) == 0 && !a.Webhook || !s.Now.Before(a.Until)
 }
 
-// located sends each of a desk's devices a MESSAGE (RFC 3428), on a leg that has nothing else to do.
+// located tells those of a desk's devices that are awake, and wakes the others.
 func (a *alarm) located(s *step, e Located) {
 	if a == nil || !s.Admitted || e.Err != nil || e.Phone.Tenant != a.Alert.Tenant || !slices.Contains(a.Desks, e.Phone.Extension) {
 		return
 	}
-	a.Desks = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension })
-	s.Note(leg.Learnt)
+	var ready []registrar.Contact
+	awaited := false
+	for _, contact := range e.Contacts {
+		switch device := (deskDevice{e.Phone.Extension, contact.Device}); {
+		case slices.Contains(a.told, device):
+		case a.mustWake(s, e.Phone, contact):
+			awaited = true
+		default:
+			a.told, ready = append(a.told, device), append(ready, contact)
+		}
+	}
+	if !awaited {
+		a.Desks = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension })
+	}
+	s.NoteIf(!awaited || len(ready) > 0, leg.Learnt)
+	a.tell(s, e.Phone, ready)
+}
+
+// mustWake reports whether a device cannot be told yet, and pushes it once (RFC 8599 §5.6.2). One that does not register in
+// time is tried where it last did, since it may be awake.
+func (a *alarm) mustWake(s *step, desk Phone, contact registrar.Contact) bool {
+	if contact.LastAwake.IsZero() {
+		return false
+	}
+	if m := a.mobiles.find(desk, contact); m != nil {
+		return !m.mayBeAwake(contact) && s.Now.Before(m.Until)
+	}
+	m := newSleeper(desk, contact, a.Until.Add(-2*askAgain))
+	a.mobiles, s.out.Requests = append(a.mobiles, m), append(s.out.Requests, Push{push.Notice{
+		ID: string(a.Alert.Call) + "-" + desk.Extension + "-" + m.Device.Mark(m.Until), Reason: push.Register,
+		Tenant: desk.Tenant, Extension: desk.Extension, Device: m.Device, Call: a.Alert.Call, ExpiresAt: a.Until.UTC(),
+	}})
+	return true
+}
+
+func (a *alarm) pushFailed(e PushFailed) {
+	if a != nil {
+		a.mobiles.pushFailed(e)
+	}
+}
+
+// tell sends each device a MESSAGE (RFC 3428), on a leg that has nothing else to do.
+func (a *alarm) tell(s *step, desk Phone, devices []registrar.Contact) {
 	tenant, _ := s.Directory.Tenant(a.Alert.Tenant)
 	text := fmt.Sprintf("EMERGENCY: %s has called %s. Call back on %s.", cmp.Or(a.Alert.Name, "The phone")+" at "+a.Alert.Extension, a.Alert.Number, cmp.Or(a.Alert.Callback, "no number"))
-	for _, contact := range e.Contacts {
+	for _, contact := range devices {
 		if way, found := path.ToPhone(s.View, s.Home, contact); found && s.legsSoFar() < maxLegs/2 {
-			l := s.addLeg(leg.Clearing, routing.Party{Tenant: e.Phone.Tenant, Extension: e.Phone.Extension}, way)
+			l := s.addLeg(leg.Clearing, routing.Party{Tenant: desk.Tenant, Extension: desk.Extension}, way)
 			l.CallID, l.Ours, l.Target = s.NewCallID(), true, contact.URI
-			l.Local, l.Remote = nameAddress("Emergency call", sip.URI(a.Alert.Extension, tenant.Domain)), "<"+sip.URI(e.Phone.Extension, tenant.Domain)+">"
+			l.Local, l.Remote = nameAddress("Emergency call", sip.URI(a.Alert.Extension, tenant.Domain)), "<"+sip.URI(desk.Extension, tenant.Domain)+">"
 			l.Queue.Add(sipgo.MESSAGE, txn.Content{Fields: txn.Fields("").With("Priority", "emergency"), Type: "text/plain;charset=UTF-8", Body: []byte(text)})
 		}
 	}

@@ -44,7 +44,24 @@ type sleeper struct {
 
 func (m *sleeper) awaited() bool { return !m.Until.IsZero() }
 
+func newSleeper(phone Phone, contact registrar.Contact, until time.Time) *sleeper {
+	return &sleeper{Phone: phone, Device: push.DeviceIn(contact.URI), Registered: contact.LastAwake, Until: until}
+}
+
+// mayBeAwake reports whether the mobile has registered anew, or could not be pushed.
+func (m *sleeper) mayBeAwake(contact registrar.Contact) bool {
+	return m.pushFailed || !contact.LastAwake.Equal(m.Registered)
+}
+
 type sleepers []*sleeper
+
+func (all sleepers) find(phone Phone, contact registrar.Contact) *sleeper {
+	device := push.DeviceIn(contact.URI)
+	if i := slices.IndexFunc(all, func(m *sleeper) bool { return m.Phone == phone && m.Device == device }); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
 
 func (all sleepers) deadline() (next time.Time) {
 	for _, m := range all {
@@ -64,11 +81,11 @@ func (d *dialler) mustWake(s *step, branch int, phone Phone, contact registrar.C
 	if contact.LastAwake.IsZero() {
 		return false
 	}
-	device := push.DeviceIn(contact.URI)
-	if i := slices.IndexFunc(d.Sleepers, func(m *sleeper) bool { return m.Phone == phone && m.Device == device }); i >= 0 {
-		return d.Sleepers[i].awaited()
+	if m := d.Sleepers.find(phone, contact); m != nil {
+		return m.awaited()
 	}
-	d.Sleepers = append(d.Sleepers, &sleeper{Branch: branch, Phone: phone, Device: device, Registered: contact.LastAwake, Until: s.Now.Add(wakeTime)})
+	m := newSleeper(phone, contact, s.Now.Add(wakeTime))
+	m.Branch, d.Sleepers = branch, append(d.Sleepers, m)
 	return true
 }
 
@@ -110,7 +127,7 @@ func (d *dialler) push(s *step, m *sleeper) {
 func (d *dialler) ringWoken(s *step, e Located) {
 	for _, m := range d.Sleepers {
 		for _, contact := range e.Contacts {
-			if m.awaited() && m.Phone == e.Phone && push.DeviceIn(contact.URI) == m.Device && (m.pushFailed || !contact.LastAwake.Equal(m.Registered)) {
+			if m.awaited() && m.Phone == e.Phone && push.DeviceIn(contact.URI) == m.Device && m.mayBeAwake(contact) {
 				m.Until = time.Time{}
 				d.dialPhone(s, m.Branch, m.Phone, contact)
 			}
@@ -119,10 +136,13 @@ func (d *dialler) ringWoken(s *step, e Located) {
 }
 
 func (d *dialler) pushFailed(e PushFailed) {
-	if d == nil {
-		return
+	if d != nil {
+		d.Sleepers.pushFailed(e)
 	}
-	for _, m := range d.Sleepers {
+}
+
+func (all sleepers) pushFailed(e PushFailed) {
+	for _, m := range all {
 		if m.Device == e.Device {
 			m.pushFailed, m.lookAt = true, time.Time{}
 		}

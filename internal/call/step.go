@@ -115,6 +115,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.verified(e.Verdict)
 	case PushFailed:
 		s.Hunt.pushFailed(e)
+		s.Alarm.pushFailed(e)
 	case Alerted:
 		s.Alarm.alerted()
 	}

@@ -92,7 +92,7 @@ func (o office) Push(notice push.Notice, done func(error)) {
 	}
 	go func() {
 		err := o.node.pushes.Send(o.ctx, webhook.Receiver{URL: tenant.PushWebhook, Secret: tenant.PushWebhookSecret}, notice)
-		if err != nil && o.ctx.Err() == nil {
+		if err != nil && !notice.PutOff(err) && o.ctx.Err() == nil {
 			trouble.Node.Raise("push_webhook_failing", "the push_webhook of tenant "+notice.Tenant+" fails, so sleeping mobiles do not ring: "+err.Error())
 		}
 		done(err)

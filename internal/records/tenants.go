@@ -37,6 +37,7 @@ func (r *Record) Answer(tenant string, d time.Duration) {
 func (r *Record) Absorb(other *Record) {
 	r.Reach(Reached{other.Tenant, other.From, other.FromName, other.To, other.StartedAt, other.Direction, 0})
 	for _, reached := range other.Reached {
+		reached.AnsweredMS = 0 // The other call's record bills that.
 		r.Reach(reached)
 	}
 }

@@ -209,8 +209,8 @@ func (s *Server) wire(cfg Config) {
 		Lapses: s.takeover.Lapses,
 	})
 	s.queues = dispatch.New(dispatch.Config{
-		Env: env, Store: calls, Directory: cfg.Directory, Route: s.router.Route, Place: s.owner.Place,
-		Working: s.outages.Leased,
+		Env: env, Store: calls, Directory: cfg.Directory, Route: s.router.Route, Working: s.outages.Leased,
+		Place: func(id ident.CallID, first call.Event) { s.edge.Begin(id, first) }, // A call-back that is refused keeps its turn.
 	})
 	s.drain = drain.New(env, s.owner, s.mover)
 }

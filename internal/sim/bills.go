@@ -185,7 +185,7 @@ func (s span) miss(at time.Duration) time.Duration { return max(0, at-s.to) + mi
 func (j *judge) checkBill(what any, billedMS, doubtMS int64, t truth) {
 	w := j.world
 	billed, doubt := time.Duration(billedMS)*time.Millisecond, time.Duration(doubtMS)*time.Millisecond
-	w.outcome.Bills.count(t.length.miss(billed).Abs() > billingError, doubt > 0)
+	w.outcome.Bills.count(t.length.miss(billed), doubt > 0)
 	switch {
 	case t.length.miss(billed).Abs() > max(doubt, billingError) && !w.plan.Unfinished: // Records have no doubt at the lowest level.
 		w.fail("%v was billed %v with a doubt of %v, and lasted %v", what, billed, doubt, t.length)
@@ -196,12 +196,14 @@ func (j *judge) checkBill(what any, billedMS, doubtMS int64, t truth) {
 	}
 }
 
-// Bills counts those of calls and legs: all, those that are off by over a second, and those that state a doubt.
-type Bills struct{ All, Off, Doubted int }
+// Bills counts those of calls and legs: all, those that are over a second too long or too short, and those that state a doubt.
+type Bills struct{ All, Long, Short, Doubted int }
 
-func (b *Bills) count(off, doubted bool) {
-	if b.All++; off {
-		b.Off++
+func (b *Bills) count(miss time.Duration, doubted bool) {
+	if b.All++; miss > billingError {
+		b.Long++
+	} else if miss < -billingError {
+		b.Short++
 	}
 	if doubted {
 		b.Doubted++

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/panics/planted"
 	"stayline/internal/call"
+	"stayline/internal/call/order"
 	"stayline/internal/lab/trace"
 )
 
@@ -125,6 +126,20 @@ func TestPlantedPanicInAFirstStepRefusesTheCallWithARecord(t *testing.T) {
 		if r := s.record(); r.Cause != "internal_error" || r.Status != 500 || r.Tenant != "t0" || !s.await(time.Second, caller.Over) {
 			s.broken("the record is %+v", r)
 		}
+	})
+}
+
+func TestPlantedPanicInAPlacedCallsFirstStepSparesTheServer(t *testing.T) {
+	tell(t, func(s *stage) {
+		defer unplant()
+		other, othersCallee := s.call(s.alice, outside, s.carrier)
+		s.plant(at[call.Placed])
+		in := s.owner()
+		in.server.Order("0123456789abcdef01234567", order.Order{Key: "key", Tenant: "t0", Action: order.Place, Party: bob, To: outside}, func(order.Refusal, bool) {})
+		if s.talk(other, othersCallee); in.server.Calls() != 1 || len(s.bob.offered) > 0 {
+			s.broken("the server runs %d calls", in.server.Calls())
+		}
+		s.hangUp(other, othersCallee)
 	})
 }
 

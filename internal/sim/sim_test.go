@@ -60,7 +60,7 @@ func TestSeedsAtTheDefaultLease(t *testing.T) {
 
 func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 	t.Helper()
-	var next, stories, told, takeovers, bills, off, doubted atomic.Uint64
+	var next, stories, told, takeovers, bills, long, short, doubted atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -71,7 +71,8 @@ func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 				told.Add(uint64(outcome.Told))
 				takeovers.Add(uint64(outcome.Takeovers))
 				bills.Add(uint64(outcome.Bills.All))
-				off.Add(uint64(outcome.Bills.Off))
+				long.Add(uint64(outcome.Bills.Long))
+				short.Add(uint64(outcome.Bills.Short))
 				doubted.Add(uint64(outcome.Bills.Doubted))
 				if outcome.Broken != nil {
 					t.Errorf("seed %d: %v\n%+v", plan.Seed, outcome.Broken, plan)
@@ -81,7 +82,7 @@ func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 	}
 	workers.Wait()
 	t.Logf("%d seeds, %d stories, %d told to their end, %d calls taken over", count, stories.Load(), told.Load(), takeovers.Load())
-	t.Logf("%d bills, %d off by over a second, %d with a doubt", bills.Load(), off.Load(), doubted.Load())
+	t.Logf("%d bills, %d over a second too long, %d too short, %d with a doubt", bills.Load(), long.Load(), short.Load(), doubted.Load())
 	if takeovers.Load() < count/10 || count > 100 && told.Load() < stories.Load()/2 {
 		t.Error("too few faults hit a call, or too few calls were made")
 	}

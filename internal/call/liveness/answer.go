@@ -59,6 +59,9 @@ func (e *Evidence) AnswerArrived(a Arrival) {
 	if !e.Answer.undated && !a.At.Before(e.Answer.Given) {
 		return
 	}
+	if e.Seen.Equal(e.Answer.Given) { // The 200 is its only proof.
+		e.Seen = a.At
+	}
 	e.Answer = Answer{Given: a.At, Shown: a.At, Delay: max(0, e.Answer.Delay-e.Answer.Given.Sub(a.At))}
 	e.Answer.arrival = &a
 	e.allowForDelay()

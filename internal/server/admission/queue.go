@@ -78,6 +78,8 @@ type Queue struct {
 	paused  bool
 	// refusals are the latest, oldest first, for the next holder of an address.
 	refusals []refusal
+	// Those of emergency calls are apart, so that no others crowd them out.
+	unsent, unsentUrgent unsent
 
 	tickedAt                time.Time
 	overloaded              bool
@@ -177,6 +179,8 @@ func (q *Queue) Responded(id ident.CallID, refusal bool, now time.Time) (was Fat
 func (q *Queue) SetPaused(paused bool, now time.Time) {
 	q.change(now, func() {
 		if q.paused = paused; !paused {
+			q.unsentUrgent.flush(now)
+			q.unsent.flush(now)
 			q.expire(now)
 		}
 	})

@@ -6,14 +6,19 @@ import (
 	"stayline/internal/call/order"
 )
 
-// Place begins a call for the API, and reports false if this server would take no new call.
+// Place is Begin for an order from the API.
 func (e *Edge) Place(id ident.CallID, given order.Order) bool {
+	return e.Begin(id, call.Placed{Order: given})
+}
+
+// Begin starts a call that no end has dialled, and reports false if this server would take no new call.
+func (e *Edge) Begin(id ident.CallID, first call.Event) bool {
 	if e.Owner.Runs(id) {
 		return true
 	}
-	if e.Owner.Calls() >= e.MaxCalls || e.Owner.Stalled() || e.Draining() {
+	if e.Owner.Calls() >= e.MaxCalls || e.Owner.Stalled() || e.Draining() || e.Outages.Suspended() {
 		return false
 	}
-	e.Owner.Place(id, call.Placed{Order: given})
+	e.Owner.Place(id, first)
 	return true
 }

@@ -59,7 +59,11 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		if auth.StaleRefusal(refusal) {
 			return false
 		}
-		e.SendSIP(*refusal)
+		if send := func() { e.SendSIP(*refusal) }; flow.Transport.Reliable() {
+			send() // Its connection repeats it.
+		} else {
+			e.Queue.Respond(id, e.Now(), func() bool { return call.IsEmergency(dir, request, e.Now()) }, send)
+		}
 		return true
 	}
 	arrived := at

@@ -19,7 +19,7 @@ const refusalRetry = 50 * time.Millisecond
 
 // admitting is a call from its INVITE to its first save. Nothing has been sent for it yet.
 type admitting struct {
-	invite    *peer.SIP // Nil once it is admitted.
+	invite    *peer.SIP // Nil once it is admitted, and for a call that the cluster has placed.
 	emergency bool
 	patience  loop.Timer
 	due       time.Time // When that ends.
@@ -39,14 +39,18 @@ func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP,
 
 // open returns a new call that has its INVITE to take.
 func (o *Owner) open(id ident.CallID, request *sipgo.Request, invite *peer.SIP, emergency bool) *hosted {
-	c := o.host(&hosted{
-		id: id, admitting: admitting{invite: invite, emergency: emergency}, locating: locating{request: request, exact: emergency}, near: invite.Near,
-		queue: []call.Event{call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller}},
-	})
-	o.guard(c, call.New(id))
-	if c.due = invite.At.Add(admission.Patience); emergency {
-		c.due = invite.At.Add(txn.Timeout)
+	due := invite.At.Add(admission.Patience)
+	if emergency {
+		due = invite.At.Add(txn.Timeout)
 	}
+	c := &hosted{id: id, admitting: admitting{invite: invite, emergency: emergency}, locating: locating{request: request, exact: emergency}, near: invite.Near}
+	return o.create(c, call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller}, due)
+}
+
+// create begins every call, whatever its origin. It is given up unless the store has admitted it when it is due.
+func (o *Owner) create(c *hosted, first call.Event, due time.Time) *hosted {
+	c.queue, c.due = []call.Event{first}, due
+	o.guard(o.host(c), call.New(c.id))
 	c.patience.Start(o.Loop, c.due.Sub(o.Now()), func() { o.giveUp(c) })
 	return c
 }
@@ -77,7 +81,9 @@ func (o *Owner) giveUp(c *hosted) {
 		c.patience.Start(o.Loop, refusalRetry, func() { o.giveUp(c) })
 		return
 	}
-	o.Refuse(c.id, c.invite)
+	if c.invite != nil {
+		o.Refuse(c.id, c.invite)
+	}
 	c.refused = true
 	o.discard(c)
 }
@@ -97,7 +103,7 @@ func (o *Owner) discard(c *hosted) {
 	switch {
 	case !c.refused || c.writing:
 	case c.admitted():
-		last := c.machine.Step(o.env(c), call.HangUp{})
+		last := c.machine.Step(o.env(c), call.Refused{})
 		write := callstore.Write{Was: c.stored, Record: last.Record, Notes: last.Notes, Owned: o.owned(c, c.machine.Summary()), Done: true}
 		if c.broken {
 			o.writeOff(c, func() { o.drop(c) })

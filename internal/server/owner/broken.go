@@ -72,6 +72,10 @@ func (o *Owner) endBroken(c *hosted) {
 
 // reject ends a call that was never saved.
 func (o *Owner) reject(c *hosted) {
+	if c.invite == nil { // No end knows of it, and its order or ticket may be tried again.
+		o.drop(c)
+		return
+	}
 	st := step{call: c, saves: true}
 	invited := call.Invited{Request: c.invite.Message.(*sipgo.Request), Flow: c.invite.Flow, Caller: *c.invite.Caller}
 	if panics.Contain(panics.Call, o.Log, func() { st.effects = call.Rejection(o.env(c), c.id, invited) }) {

@@ -62,7 +62,7 @@ func (o *Owner) UnreachedAt(event call.Unreached) {
 // precedesOutage reports whether an event opens its call, or tells of an earlier outage.
 func precedesOutage(event call.Event) bool {
 	switch event.(type) {
-	case call.Invited, call.Adopted, call.Resumed:
+	case call.Invited, call.Placed, call.CallingBack, call.Adopted, call.Resumed:
 		return true
 	}
 	return false

@@ -66,7 +66,7 @@ type Reason string
 // The reasons.
 const (
 	Call     Reason = "call"
-	Register Reason = "register" // Its registration is about to expire.
+	Register Reason = "register" // Its registration is about to expire, or a MESSAGE waits for it.
 )
 
 // Notice is what the webhook is sent. A repeated one has the same ID.
@@ -83,8 +83,17 @@ type Notice struct {
 	ExpiresAt time.Time `json:"expires_at"`
 }
 
-// maxPosts bounds the requests that one webhook has yet to answer, for each reason.
+// Reminds reports whether no call waits for the notice, so that it can wait for its turn.
+func (n *Notice) Reminds() bool { return n.Reason == Register && n.Call == "" }
+
+// PutOff reports whether the outcome of a try only means that the notice must wait for its turn.
+func (n *Notice) PutOff(err error) bool { return n.Reminds() && errors.Is(err, ErrBusy) }
+
+// maxPosts bounds the requests that one webhook has yet to answer, for calls and for reminders each.
 const maxPosts = 256
+
+// ErrBusy says that the notice was not posted.
+var ErrBusy = errors.New("it has too many requests unanswered")
 
 // Sender posts notices. It may be used from any goroutine.
 type Sender struct {
@@ -93,26 +102,27 @@ type Sender struct {
 }
 
 type lane struct {
-	url    string
-	reason Reason
+	url      string
+	reminder bool
 }
 
 // Send makes one try.
 func (s *Sender) Send(ctx context.Context, to webhook.Receiver, notice Notice) error {
 	err := s.send(ctx, to, notice)
-	if err != nil {
+	switch {
+	case err == nil:
+		pushes.WithLabelValues("sent").Inc()
+	case !notice.PutOff(err):
 		pushes.WithLabelValues("failed").Inc()
-		return err
 	}
-	pushes.WithLabelValues("sent").Inc()
-	return nil
+	return err
 }
 
 func (s *Sender) send(ctx context.Context, to webhook.Receiver, notice Notice) error {
-	l := lane{to.URL, notice.Reason}
+	l := lane{to.URL, notice.Reminds()}
 	defer s.count(l, -1)
 	if s.count(l, 1) > maxPosts {
-		return errors.New("it has too many requests unanswered")
+		return ErrBusy
 	}
 	body, err := json.Marshal(notice)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/push"
+	"stayline/internal/sip/txn"
 )
 
 // remindAhead is how long before its binding expires a device is first woken to refresh it (RFC 8599 §5.5).
@@ -35,15 +36,32 @@ func (b *Binding) showsWaking(asked *Binding) bool {
 	return b.Sleeps != asked.Sleeps || b.Sleeps && (b.CallID != asked.CallID || b.CSeq != asked.CSeq)
 }
 
-// remind wakes a device whose binding is about to expire, up to three times.
+// reminder is how far a device has been woken to refresh its binding.
+type reminder struct {
+	at     time.Time // Of the last try.
+	posted bool      // The webhook has been asked since the last refresh.
+}
+
+// remind wakes a device whose binding is about to expire, up to three times. Bindings that were inherited, or outlived an
+// outage, are all due at once. Each lasts until the webhook has had room for it, and its device the time to answer.
 func (r *Registrar) remind(e *entry, now time.Time) {
-	ahead := min(remindAhead, e.Interval/4)
-	if left := e.expires.Sub(now); left > ahead || left <= grace || now.Sub(e.reminded) < ahead/3 {
+	ahead, left := min(remindAhead, e.Interval/4), e.expires.Sub(now)
+	if left > ahead {
+		e.reminder.posted = false
+	}
+	if left > ahead || left <= grace || now.Sub(e.reminder.at) < ahead/3 {
 		return
 	}
-	e.reminded = now
-	r.cfg.Push(push.Notice{
+	e.reminder.at = now
+	notice := push.Notice{
 		ID: e.ID + "-" + strconv.FormatInt(now.UnixMilli(), 10), Reason: push.Register,
 		Tenant: e.Tenant, Extension: e.Extension, Device: push.DeviceIn(e.URI), ExpiresAt: e.expires.UTC(),
-	}, func(error) {})
+	}
+	r.cfg.Push(notice, func(err error) {
+		r.cfg.Loop.Post(func() {
+			if e.reminder.posted = e.reminder.posted || !notice.PutOff(err); !e.reminder.posted {
+				e.reminder.at, e.expires = time.Time{}, txn.Latest(e.expires, r.cfg.Loop.Now().Add(ahead))
+			}
+		})
+	})
 }

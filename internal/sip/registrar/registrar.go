@@ -111,7 +111,7 @@ type phone struct {
 // entry is what the holder knows of a binding beyond what is stored.
 type entry struct {
 	Binding
-	reminded time.Time // When its device was last woken to refresh it.
+	reminder reminder
 	phone    *phone
 	seat     *seat // Nil unless it is on UDP.
 	index    int   // In Registrar.entries.

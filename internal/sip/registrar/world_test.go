@@ -53,7 +53,8 @@ type world struct {
 	holders         map[netip.Addr]*registrar.Registrar
 	epoch           ident.Epoch
 	sent            []sip.Packet
-	seated          string // The extension that was last said to have a NAT's port.
+	seated          string    // The extension that was last said to have a NAT's port.
+	busyUntil       time.Time // Of the webhook.
 	pushes          []push.Notice
 	reads, writes   int
 	outageEnds      time.Time
@@ -97,7 +98,7 @@ func (w *world) takeOver(ip netip.Addr) {
 	address.Rev, w.sessions[ip] = result.Rev, session
 	w.holders[ip] = registrar.New(registrar.Config{
 		Loop: w, Ledger: session, Store: w.store.Session(w.t.Context(), self), Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, self),
-		Push:   func(notice push.Notice, _ func(error)) { w.pushes = append(w.pushes, notice) },
+		Push:   w.push,
 		Seated: func(b registrar.Binding) { w.seated = b.Extension },
 		Send:   func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	})

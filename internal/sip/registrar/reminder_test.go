@@ -1,0 +1,30 @@
+package registrar_test
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/sip/push"
+)
+
+func (w *world) push(notice push.Notice, done func(error)) {
+	if w.Now().Before(w.busyUntil) {
+		done(push.ErrBusy)
+		return
+	}
+	w.pushes = append(w.pushes, notice)
+	done(nil)
+}
+
+func TestMobileDoesNotExpireBeforeItsTurnAtTheWebhook(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.allowPush()
+	w.register(200, p, "Contact: <sip:100@10.0.0.9"+pushParams)
+	w.busyUntil = w.Now().Add(65 * time.Minute)
+	w.Advance(66 * time.Minute)
+	w.wantFlows(p.Flow)
+	if w.Advance(2 * time.Minute); len(w.pushes) != 3 {
+		t.Errorf("%+v", w.pushes)
+	}
+	w.wantFlows()
+}

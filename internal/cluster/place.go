@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/inet"
 	"stayline/internal/base/level"
 )
 
@@ -67,13 +68,32 @@ func (s Server) Draws(address Address) bool {
 	return s.Name == address.Home || !address.Fixed && s.Mode != config.ModeFixed && s.OnSegment(address.IP)
 }
 
+// CanServe reports whether an address would work if the server were given it now. Every choice of a holder or a standby asks here.
+func (s Server) CanServe(address Address) bool {
+	return s.Draws(address) && s.Unrouted != inet.FamilyName(address.IP)
+}
+
+// CanMove reports whether any live server but its holder could serve an address.
+func (v *View) CanMove(address Address) bool {
+	for _, server := range v.Servers {
+		if !server.Fenced && server.Incarnation != address.Holder && server.CanServe(address) {
+			return true
+		}
+	}
+	return false
+}
+
 // OnSegment reports whether the server's announcement of an address would be heard by the router that delivers it.
 func (s Server) OnSegment(ip netip.Addr) bool {
 	return len(s.Segments) == 0 || slices.ContainsFunc(s.Segments, func(segment netip.Prefix) bool { return segment.Contains(ip) })
 }
 
-// Apart reports whether two servers have no subnet in common, so that neither can draw the other's addresses.
+// Apart reports whether two servers are in places between which no address can move: on different subnets, or with fixed
+// addresses in different sites.
 func (s Server) Apart(other Server) bool {
+	if s.Mode == config.ModeFixed || other.Mode == config.ModeFixed {
+		return s.Place.Site != other.Place.Site
+	}
 	return len(s.Segments) > 0 && len(other.Segments) > 0 && !slices.ContainsFunc(s.Segments, func(segment netip.Prefix) bool {
 		return slices.ContainsFunc(other.Segments, segment.Overlaps)
 	})
@@ -98,11 +118,10 @@ func (v *View) LeaderRank(place Place) int {
 }
 
 // Transits returns the members that may carry the traffic between two servers while their sites are cut apart. That is
-// only for servers on different subnets, since others take each other's addresses over. A view does not say where a
+// only for servers that are Apart, since others take each other's addresses over. A view does not say where a
 // member is, so these are all that run no server.
 func (v *View) Transits(from, to ident.Incarnation) (members []ident.Endpoint) {
-	a, b := v.Servers[from], v.Servers[to]
-	if v.Level < level.Two || a.Place.Site == b.Place.Site || !a.Apart(b) {
+	if !v.outlastCut(v.Servers[from], v.Servers[to]) {
 		return nil
 	}
 	servers := v.SortedServers()
@@ -112,4 +131,22 @@ func (v *View) Transits(from, to ident.Incarnation) (members []ident.Endpoint) {
 		}
 	}
 	return members
+}
+
+// SignallingTransits adds a few servers of third sites to the Transits. Audio has its own way through those.
+func (v *View) SignallingTransits(from, to ident.Incarnation) []ident.Endpoint {
+	const mostThirds = 3
+	a, b, transits := v.Servers[from], v.Servers[to], v.Transits(from, to)
+	if v.Level < level.Three || !v.outlastCut(a, b) {
+		return transits
+	}
+	thirds := slices.DeleteFunc(v.Thirds(from, to), func(s Server) bool { return s.Place.Site == a.Place.Site || s.Place.Site == b.Place.Site })
+	for _, third := range thirds[:min(len(thirds), mostThirds)] {
+		transits = append(transits, third.Endpoint)
+	}
+	return transits
+}
+
+func (v *View) outlastCut(a, b Server) bool {
+	return v.Level >= level.Two && a.Place.Site != b.Place.Site && a.Apart(b)
 }

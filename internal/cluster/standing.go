@@ -41,6 +41,9 @@ const (
 // Silent reports whether the server asks to be replaced.
 func (e Ends) Silent() bool { return e != InTouch }
 
+// CutOff reports whether the server's ends are silent in a cluster where some are known to answer probes.
+func (s Server) CutOff() bool { return s.Ends.Silent() && s.Ends != NeverAnswered }
+
 // eagerTries is how many holders in a row may find the ends silent before the servers that have just failed stop trying again at once.
 // That takes longer than a silent call lasts.
 const eagerTries = 12

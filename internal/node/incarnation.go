@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -135,6 +136,9 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry c
 	n.running.Store(in)
 	in.setView(in.view)
 	n.mu.Unlock()
+	var watchers sync.WaitGroup
+	watchers.Go(func() { followSegments(in.ctx, entry.Segments, n.segments, in.setSegments) })
+	closers = append(closers, watchers.Wait)
 	if err := runWatched(in.ctx, in.node.page.AskReplacement, in.log, in.loop, in.registrarLoop, in.lampLoop); err != nil {
 		closers = []func(){in.mover.Close} // The loop may hold the other parts' locks, and they end with the process.
 		return nil, err

@@ -39,6 +39,9 @@ func (s *Server) SetView(view *cluster.View) {
 	s.edge.NoteView(before)
 }
 
+// SetSegments says in which subnets the server can announce addresses from now on.
+func (s *Server) SetSegments(segments []netip.Prefix) { s.entry.Located.Segments = segments }
+
 // Screen sees each request other than REGISTER before the loop does, on any goroutine. What it does not take is for Receive.
 func (s *Server) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
 	return s.edge.Screen(request, flow, at)
@@ -46,8 +49,9 @@ func (s *Server) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (ta
 
 // Receive handles a message that arrived at one of the server's addresses at the given time. REGISTER goes to the registrar instead.
 func (s *Server) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
-	s.serving.NoteMessage(flow, message)
-	s.edge.Receive(message, flow, at)
+	if s.serving.NoteMessage(flow, message); !s.reach.AnsweredOnWay(message, flow) {
+		s.edge.Receive(message, flow, at)
+	}
 }
 
 // FromPeer handles another server's message.

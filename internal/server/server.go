@@ -153,7 +153,7 @@ func (s *Server) wire(cfg Config) {
 	s.serving = health.NewServing(health.ServingConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Service: cfg.Addresses, GiveUp: s.mover.GiveUp, Raise: cfg.Raise,
 		Arrived: s.addresses.Arrived, Silence: cfg.Silence, Move: cfg.Move,
-		Entry: s.entry, ReachJudges: func(d time.Duration) bool { return s.reach.Judges(d) },
+		Entry: s.entry, ReachJudges: func(d time.Duration) bool { return s.reach.Judges(d) }, LostPhones: func(ip netip.Addr) int { return s.reach.LostPhones(ip) },
 	})
 	s.reach = health.NewReach(health.ReachConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
@@ -173,7 +173,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
 		Env: env, Entry: s.entry, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
-		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome, Raise: cfg.Raise,
+		AskReplacement: cfg.AskReplacement, OnQuick: func() { s.sendHome(s.serving.Faulty()) }, OnSlow: func() { s.sendHome(true) }, Raise: cfg.Raise,
 		Waiting: func() time.Time { return s.owner.WaitingSince() },
 		Working: func() bool { return s.addresses.HoldsAny() || !s.owner.Empty() },
 	})
@@ -261,9 +261,9 @@ func (s *Server) reconcile() {
 }
 
 // sendHome gives inherited addresses back, unless a takeover is under way.
-func (s *Server) sendHome() {
+func (s *Server) sendHome(keepWorking bool) {
 	if s.outages.Leased() && !s.takeover.Active() {
-		s.mover.SendHome(s.serving.Faulty())
+		s.mover.SendHome(keepWorking)
 	}
 }
 

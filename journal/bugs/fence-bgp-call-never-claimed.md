@@ -1,11 +1,13 @@
-# While no server has a BGP session over IPv6, a lost server's call with a TCP phone on IPv6 is never claimed, and no address ever goes home
+# A call on an address without a BGP session was never claimed
 
-**Open.** Rank 1. No fix has been finished.
+**Open.**
 
-**Who found it.** A model that tested takeovers and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/fence-bgp-call-never-claimed`.
 
-**How it showed:** the BYE gets no answer. 30 s later the call is still listed as stranded and has no record, and a, which is steady, has not got its IPv4 address back.
+**How it showed.** The BYE got no answer, there was no record, and no address went home.
 
-**Cause, as read in the code:** probably that Transport.Undelivered resets a connection with a lost owner's message only while site.reaches, but an address without a session is never drawn (internal/sip/transport/undelivered.go, drawn.go). So Takeover.claimRound waits for good. The lost server then stays in the view, and Server.sendHome does nothing while Takeover.Active (internal/server/server.go).
+**Cause.** The claim waited for a connection that is reset only once its address is drawn.
 
-**Test.** [The script](../../test/repro/fence-bgp-call-never-claimed) has the steps, and is expected to fail.
+**Tried.** Resetting it also where no router can be told of the address. The BYE then got 200 and the addresses went home, but the script found no record after 30 s, and a test of the transport never saw the claim freed. Neither was traced, and the change was taken back.
+
+**Test.** Only the script.

@@ -1,11 +1,15 @@
-# A server that is cut off from all its phones is never replaced while a carrier still answers it
+# A carrier's answers hid a cut from all phones
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested takeovers and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/fence-carrier-hides-cut-from-phones`.
 
-**How it showed:** all three calls are silent until the end, 20 s later, and a registered phone does not ring. a keeps its address, stays steady and names no trouble. In the control a is replaced, and the audio is back within about a second.
+**How it showed.** Calls stayed silent for the script's 20 s. With the fix the silence was 4.1 s.
 
-**Cause, as read in the code:** one answer of any end outweighs the silence of all others: Reach.Answered calls touched, which ends the survey, and Probe then drops the silent phones as gone (internal/server/health/targets.go, reach.go). The carrier's audio keeps Serving.listen from noticing (Relay.Silence).
+**Cause.** One answer of any end, at any address, counted for the whole server.
 
-**Test.** [The script](../../test/repro/fence-carrier-hides-cut-from-phones) has the steps, and is expected to fail.
+**Fix.** Each address is watched by its own registered phones (`server/health/ways.go`). If all fall silent while other ends answer, the address is handed over without a fence, unless most servers find the same.
+
+**Test.** `TestAnAnswerByOneWayHidesNoCutOfAnother`; against false alarms, `TestPhonesThatAreGoneOrSlowMoveNoAddress` and the script `fence-silent-office-replaces-nobody`.
+
+**Cost.** Up to two more OPTIONS a second for each address. An office that has all the phones of one address and goes dark looks like a cut, so that address moves. An address that cannot move, or has one phone or two idle ones, stays. The first version asked one further phone a round, and moved an address of which two phones in thirty still answered.

@@ -1,11 +1,15 @@
-# A server that can reach none of its phones on IPv4 is never replaced while one phone on IPv6 answers it, and the other way round
+# One family's answers hid a cut of the other
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested takeovers and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/fence-cut-off-in-one-family`.
 
-**How it showed:** all three calls are silent both ways until the end, 20 s later, and a registered phone does not ring. a keeps both addresses, stays steady and names no trouble. In the control a is replaced, and the audio is back within about a second.
+**How it showed.** Calls stayed silent for the script's 20 s. With the fix the silence was 4.1 s.
 
-**Cause, as read in the code:** health.Reach has one finding for the whole server. Any answer at any address calls touched, and Probe then drops the silent targets as ends that have gone away (internal/server/health/reach.go). Serving.listen sees nothing either, since the phones' audio still arrives.
+**Cause.** One answer of any end, at any address, counted for the whole server.
 
-**Test.** [The script](../../test/repro/fence-cut-off-in-one-family) has the steps, and is expected to fail.
+**Fix.** Each address is watched by its own registered phones (`server/health/ways.go`). If all fall silent while other ends answer, the address is handed over without a fence, unless most servers find the same.
+
+**Test.** `TestAnAnswerByOneWayHidesNoCutOfAnother`; against false alarms, `TestPhonesThatAreGoneOrSlowMoveNoAddress` and the script `fence-silent-office-replaces-nobody`.
+
+**Cost.** Up to two more OPTIONS a second for each address. An office that has all the phones of one address and goes dark looks like a cut, so that address moves. An address that cannot move, or has one phone or two idle ones, stays. The first version asked one further phone a round, and moved an address of which two phones in thirty still answered.

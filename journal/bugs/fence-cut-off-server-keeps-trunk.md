@@ -1,11 +1,15 @@
-# A cut-off server that has a trunk and few phones is never replaced, so the whole cluster loses that trunk, and 911 fails
+# A cut-off server kept the cluster's trunk
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested takeovers and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/fence-cut-off-server-keeps-trunk`.
 
-**How it showed:** the cut-off server keeps its address and stays steady, and no 911 call reaches the carrier. In the control the address moves in about 3 s.
+**How it showed.** Every emergency call failed.
 
-**Cause, as read in the code:** Reach.judgeReach wants three silent ends of a server that relays no call, and takes fewer for phones that were switched off, even when one is a carrier on which every server depends (internal/server/health/reach.go). A server with no phone probes no carrier at all (sampleTargets). choosePins never moves a trunk whose hosts are all down (internal/sip/trunk/pins.go).
+**Cause.** A server without calls needed three silent ends, and probed no carrier.
 
-**Test.** [The script](../../test/repro/fence-cut-off-server-keeps-trunk) has the steps, and is expected to fail.
+**Fix.** A server with few ends probes its own trunks' carriers, and one of those among the silent ends is enough for a drain.
+
+**Test.** `TestACutOffServerWithATrunkAndFewPhonesAsksToBeDrained`.
+
+**Cost.** Such a server sends those carriers one OPTIONS a second, and is drained for 20 s if it has no phone and the carrier fails. A trunk still stays if only the way to its carrier is cut, or its address is fixed.

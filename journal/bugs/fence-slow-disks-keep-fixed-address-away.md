@@ -1,11 +1,15 @@
-# While a sync takes 100 ms, a restarted server never gets its fixed address back, so a rolling restart takes one address after another out of use
+# Slow disks kept a fixed address from going home
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested takeovers and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/fence-slow-disks-keep-fixed-address-away`.
 
-**How it showed:** another server still holds a's address, where it serves nobody. The REGISTER gets no answer, and the phone does not ring. No trouble is named. In the control the address is back about a second after a has joined.
+**How it showed.** Its phones could not register.
 
-**Cause, as read in the code:** Server.sendHome runs only from Heartbeat's OnQuick, after a write of under 80 ms (internal/server/server.go, health/heartbeat.go). That spares the audio of an address that works, but it is also the only way home for a fixed one, since Plan.Relief passes those over.
+**Cause.** Addresses went home only after a quick write.
 
-**Test.** [The script](../../test/repro/fence-slow-disks-keep-fixed-address-away) has the steps, and is expected to fail.
+**Fix.** Those that serve nobody go home after any write.
+
+**Test.** `TestASlowWriteLetsOnlyIdleAddressesGoHome`.
+
+**Cost.** None is known.

@@ -1,11 +1,15 @@
-# In an outage, a carrier whose router loses its ARP entry is taken to have hung up then. The bill is short, with no doubt
+# A second router's lost ARP entry was taken for a hang-up
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested records under faults and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/history-second-routers-arp-bills-short`.
 
-**How it showed:** the call is billed 10 s short, with a `doubt_ms` of 0. In the control it is as short, and has a doubt that covers that.
+**How it showed.** A call of 20 s was billed 10 s with no doubt.
 
-**Cause, as read in the code:** Witness (internal/server/health/witness.go) takes a stop for the end's own if other audio to the same address goes on: heardAddress.noteAudio clears the suspicion whoever sent that audio. That holds only if all ends share one ARP entry.
+**Cause.** Any other audio to the address cleared the suspicion of a cut.
 
-**Test.** [The script](../../test/repro/history-second-routers-arp-bills-short) has the steps, and is expected to fail.
+**Fix.** Where ARP may have run out, only audio from the same host clears it. The bill stays, and its doubt covers the true length. Nobody could know more: from the moment at which the router gave the address up, no packet of the carrier reached any server, so a hang-up then and one 10 s later leave the same evidence. A server without a lease must not answer ARP, since an heir may have the address.
+
+**Test.** `TestAudioFromAnotherHostDoesNotShowThatARouterStillKnowsTheAddress`.
+
+**Cost.** More ends that fall silent over 2.5 s into an outage get a doubt.

@@ -1,11 +1,15 @@
-# After an outage, a Linux phone on TCP whose server survived is unheard for as long again. Its held call is lost, and it cannot call 911
+# A surviving server left its TCP phones backing off
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested records under faults and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/history-tcp-phone-of-surviving-server-unheard`.
 
-**How it showed:** the emergency call gets no response in its 32 s. In most runs the held call is also ended as `vanished`, although its phone is still there. In the control, which has one more fault, both work.
+**How it showed.** After an outage of 60 s, an emergency call got no response.
 
-**Cause, as read in the code:** probably the phone's TCP has backed off. Only an heir sends the ICMP hints that end that, and only it tells calls that the connection is stalled: watchForBackOff (internal/sip/transport/outage.go) is called from arrival.serve alone. This may also be the silence of 10.9 s in journal/bugs/long-outage-in-two-sites.md, which ended 51 s after the outage began, as TCP would try again.
+**Cause.** Only an heir sent the hints of RFC 6069.
 
-**Test.** [The script](../../test/repro/history-tcp-phone-of-surviving-server-unheard) has the steps, and is expected to fail.
+**Fix.** After an outage, the transport probes its connections, and hastens each peer that has sent bytes which never came.
+
+**Test.** `TestAServerThatOutlivesAnOutageFindsThePhonesThatBackOff`.
+
+**Cost.** Up to six probes for each connection after an outage of over 1.1 s. That was not measured at full size.

@@ -1,11 +1,15 @@
-# The drain of a site with a subnet of its own drops its phones' TCP and TLS connections without a word, so they do not go to the other site
+# A site's drain leaves connections dead
 
-**Open.** Rank 2. No fix has been finished.
+**Open.**
 
-**Who found it.** A model that tested sites and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/sites-drain-leaves-connections-dead`.
 
-**How it showed:** neither phone has had a FIN or a reset, and neither rings. Nothing can tell them later, so they are unreachable until their own keep-alive or refresh times out. In the control both connections end with the drain, and both phones ring.
+**How it showed.** The phones get no reset, and calls to them get 480.
 
-**Cause, as read in the code:** Mover.handAddress and cutByMove ask only for Address.Fixed, so the connections are left in silence for an heir that cannot draw the address (internal/server/holder/moving.go), and that heir never opens it (incarnation.Hold in internal/node/addresses.go).
+**Cause.** `handAddress` asks only whether the address is fixed, but that is not all of it.
 
-**Test.** [The script](../../test/repro/sites-drain-leaves-connections-dead) has the steps, and is expected to fail.
+**Tried.** Leaving out `Connections.Leave` for an heir that cannot draw the address changed nothing in the script, and was taken back. The transport probably releases every floating address in silence.
+
+**Test.** Only the script.
+
+**Cost.** None.

@@ -1,11 +1,15 @@
-# A server that joins before its interface has all its addresses is taken to reach every subnet, so the other site's calls die with that site
+# A late address made a server the heir of every subnet
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested sites and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/sites-late-address-makes-false-heir`.
 
-**How it showed:** status says "survived" for the first site. b then holds a's addresses where no router delivers them, and moves no call to its own: every call is silent until the end, 15 s later, with no trouble named. In the control the silence is about 0.2 s.
+**How it showed.** The other site's calls stayed silent after its loss.
 
-**Cause, as read in the code:** node.incarnate reads the subnets once for each incarnation (internal/node/incarnation.go), and awaitNetwork waits only for the interface to exist. setup.Segments returns none if an own address is in no subnet just then, and Server.OnSegment takes none for "anywhere" (internal/operation/setup/install.go, internal/cluster/place.go).
+**Cause.** Subnets were read once, and none means anywhere.
 
-**Test.** [The script](../../test/repro/sites-late-address-makes-false-heir) has the steps, and is expected to fail.
+**Fix.** They are read each second, and published when there is a new one.
+
+**Test.** `TestASubnetThatComesLateIsPublishedAndOneThatBlinksIsKept`.
+
+**Cost.** The interfaces are listed once a second in arp mode. Until the address comes, the server still counts as reaching every subnet.

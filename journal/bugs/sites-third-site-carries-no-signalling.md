@@ -1,11 +1,15 @@
-# With three sites that all run a server, a cut between two of them refuses every new call across it, and 911 fails
+# A third site's server carried no signalling round a cut
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
-**Who found it.** A model that tested sites and had written none of it.
+**Who found it.** A model that tested the cluster under faults, with `test/repro/sites-third-site-carries-no-signalling`.
 
-**How it showed:** nobody is replaced, and a call that was up keeps its audio. The new call gets 503, and 911 does not reach the carrier. In the control both work.
+**How it showed.** New calls across the cut got 503.
 
-**Cause, as read in the code:** View.Transits names only members that run no server (internal/cluster/place.go), so outbox.dial finds no way round (internal/cluster/peer/link/link.go); a third server passes on only audio and hang-ups. withoutCutSubnets keeps the cut from being mended by a fence.
+**Cause.** Only members without a server passed connections on.
 
-**Test.** [The script](../../test/repro/sites-third-site-carries-no-signalling) has the steps, and is expected to fail.
+**Fix.** At level 3, up to three servers of third sites do so too.
+
+**Test.** `TestAThirdSitesServerCarriesSignallingBetweenSitesWithFixedAddresses` for the choice; only the script tests the passing on.
+
+**Cost.** None is known.

@@ -38,8 +38,8 @@ type HeartbeatConfig struct {
 	Store func(alive time.Time, done func())
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
-	// OnQuick is called after a write that was quick enough for audio to wait for.
-	OnQuick func()
+	// OnQuick is called after a write that was quick enough for audio to wait for, and OnSlow, if set, after any other.
+	OnQuick, OnSlow func()
 }
 
 // Heartbeat writes to the store once a second, and so knows whether the store takes this server's writes.
@@ -103,6 +103,8 @@ func (h *Heartbeat) beat(takenUntil time.Time) {
 		}
 		if h.beatSent, h.Entry.Stored = (time.Time{}), true; took < h.QuickWrite() {
 			h.OnQuick()
+		} else if h.OnSlow != nil {
+			h.OnSlow()
 		}
 		if took > sharedAfter { // It is stale, and the store may soon hang again.
 			h.again.Start(h.Loop, 0, h.Beat)

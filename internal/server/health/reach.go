@@ -94,6 +94,7 @@ type Reach struct {
 	// travelling is when each address was last known not to have been drawn here yet.
 	travelling map[netip.Addr]time.Time
 	survey     survey // survey.go
+	ways       ways   // ways.go
 
 	// replacing.go
 	requesters     []cluster.Server
@@ -109,7 +110,7 @@ type connectedCall struct {
 
 // NewReach returns a Reach that asks nobody until Probe.
 func NewReach(cfg ReachConfig) *Reach {
-	return &Reach{ReachConfig: cfg, travelling: map[netip.Addr]time.Time{}, sampledAt: map[bool]time.Time{}}
+	return &Reach{ReachConfig: cfg, travelling: map[netip.Addr]time.Time{}, sampledAt: map[bool]time.Time{}, ways: ways{of: map[netip.Addr]*way{}}}
 }
 
 // DoubtedAt returns when the server was last in doubt that it reaches the ends.
@@ -212,6 +213,7 @@ func (r *Reach) Probe() {
 	}
 	r.askCounting(mustAnswer, rest)
 	r.askNext(func(w *target) bool { return !mustAnswer(w) }, probeRest)
+	r.probeWays()
 }
 
 // askCounting sends a round's probes whose silence counts.
@@ -247,7 +249,8 @@ func (r *Reach) judgeReach(bridging bool) {
 	hosts, ends := countHosts(r.unanswered)
 	floating := !slices.ContainsFunc(r.targets, func(t *target) bool { return r.View.Addresses[t.flow.Local.Addr()].Fixed })
 	// A drain cannot bring a fixed address to a better server, and a fence would do its idle phones no good.
-	cutOff := silent && (bridging || hosts >= manyHosts || floating && ends >= cutOffEnds)
+	// One carrier is enough if its trunk is here, since every server's calls to it depend on this one.
+	cutOff := silent && (bridging || hosts >= manyHosts || floating && (ends >= cutOffEnds || r.trunkIsSilent()))
 	if silent && !cutOff || len(r.targets) == 0 && (r.Entry.ProbesWork || len(r.unanswered) > 0) {
 		// A few idle phones may simply have been switched off. Without them the server is as if it had just begun.
 		r.targets, r.unanswered, r.tested, cutOff = nil, nil, false, false

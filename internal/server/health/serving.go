@@ -34,6 +34,10 @@ const (
 	silentTries           = 2
 	// The audio ports are taken for blocked when deafEnds have stopped together, and no other has been heard for deafTime.
 	deafEnds, deafTime = 3, 1500 * time.Millisecond
+	// Servers whose phones fall silent together find that out within lostSpread of each other.
+	lostSpread = probeRest
+	// An address that has had audio within talkedWithin has calls, and two silent phones are then enough.
+	talkedWithin, talkingEnds = 10 * time.Second, 2
 	// A server that has given an address up asks for work again after firstRest, and four times as late each further
 	// time within forgiveAfter. Nothing shows that a hook is mended, so for the first quarter of that it stays unfit,
 	// unless no other server is left.
@@ -43,6 +47,7 @@ const (
 var (
 	errSlow   = errors.New("the network was not told in time to deliver it here")
 	errSilent = errors.New("nothing arrives at it, though it has been announced")
+	errLost   = errors.New("all its phones have stopped answering, though other ends answer this server; check its route to them")
 	errDeaf   = errors.New("the audio of all its ends has stopped; check the way to the phones, and that the firewall passes the audio ports")
 )
 
@@ -70,6 +75,8 @@ type ServingConfig struct {
 	Silence func(ip netip.Addr) (length time.Duration, ends int)
 	// ReachJudges reports whether a silence of that length is a cut that the probes will find.
 	ReachJudges func(time.Duration) bool
+	// LostPhones says how many phones of an address have stopped answering, if all have and other ends still answer.
+	LostPhones func(ip netip.Addr) int
 	// Arrived tells an address's giver that it has been drawn.
 	Arrived func(cluster.Address)
 	// GiveUp passes a held address to another server, and says how many holders in a row have then done so.
@@ -237,6 +244,9 @@ func (s *Serving) check(address cluster.Address) error {
 	if s.listen(address, t); fault == nil && s.Now().Sub(t.notedAt) < unfitAfter {
 		fault = t.noted
 	}
+	if fault == nil {
+		fault = s.lostWay(address)
+	}
 	t.hasFailed = t.hasFailed || fault != nil
 	if fault != nil && t.returned && t.drawnAt.IsZero() && (t.heard || s.Now().Sub(t.since) < proofSpan) { // It works without the hook.
 		if t.heard && address.Giver != 0 {
@@ -252,10 +262,10 @@ func (s *Serving) check(address cluster.Address) error {
 			}
 			return nil
 		}
-	} else if s.Plan.Relief(address) == 0 { // The others may share the fault, and so recover from it together.
-		t.failedAt = time.Time{}
+	} else if lost := errors.Is(fault, errLost); s.Plan.Relief(address) == 0 || lost && s.mostAreFaulty() {
+		t.failedAt = time.Time{} // The others may share the fault, and so recover from it together.
 		return fault
-	} else if s.Now().Sub(t.failedAt) < giveUpAfter+s.Slack {
+	} else if waited := s.Now().Sub(t.failedAt) - s.Slack; waited < giveUpAfter || lost && waited < giveUpAfter+lostSpread {
 		return fault
 	}
 	if heir := s.Plan.Relief(address); heir != 0 {
@@ -264,6 +274,38 @@ func (s *Serving) check(address cluster.Address) error {
 		return nil // It is only a guess, and not worth being unfit for.
 	}
 	return fault
+}
+
+// lostWay finds a cut between one address and its phones. They may have lost their power instead, and only another
+// holder can tell, since a NAT lets nothing through from another address. So it is a fault only if the address can move.
+func (s *Serving) lostWay(address cluster.Address) error {
+	phones := s.LostPhones(address.IP)
+	if phones < talkingEnds {
+		return nil
+	}
+	if silence, _ := s.Silence(address.IP); phones < cutOffEnds && silence > talkedWithin {
+		return nil
+	}
+	if !s.View.CanMove(address) {
+		s.Raise(Unserved, fmt.Sprintf("%s is not served: %v", address.IP, errLost))
+		return nil
+	}
+	return errLost
+}
+
+// mostAreFaulty reports whether this server and those that are unfit or cut off are a majority. Phones that are silent
+// to so many would not answer the rest either.
+func (s *Serving) mostAreFaulty() bool {
+	live, faulty := 0, 0
+	for _, server := range s.View.Servers {
+		if server.Fenced {
+			continue
+		}
+		if live++; server.Incarnation == s.Self || server.Standing == cluster.Unfit || server.CutOff() {
+			faulty++
+		}
+	}
+	return 2*faulty > live
 }
 
 // listen finds a firewall that passes SIP and no audio, and a cut from ends that ignore probes.

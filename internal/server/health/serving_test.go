@@ -47,7 +47,8 @@ func TestAnAddressWhoseIdlePhonesAreSilentAfterATakeoverIsGivenUp(t *testing.T) 
 		outages.SetLeased(true)
 		s := NewServing(ServingConfig{
 			Env: env, Outages: outages, Entry: new(Entry), Addresses: drawn{}, Service: drawn{}, Raise: func(trouble.Kind, string) {},
-			Silence: func(netip.Addr) (time.Duration, int) { return 0, 0 }, GiveUp: func(netip.Addr, ident.Incarnation, int) { gaveUp = true },
+			LostPhones: func(netip.Addr) int { return 0 },
+			Silence:    func(netip.Addr) (time.Duration, int) { return 0, 0 }, GiveUp: func(netip.Addr, ident.Incarnation, int) { gaveUp = true },
 		})
 		loop.Every(clock, ProbeEvery, s.Check)
 		for i := range 2 * c.phones {
@@ -77,6 +78,7 @@ func serving(address cluster.Address, cfg ServingConfig, inspect func(*part.Env)
 	cfg.Outages.SetLeased(true)
 	cfg.Entry, cfg.ReachJudges = cmp.Or(cfg.Entry, new(Entry)), func(time.Duration) bool { return false }
 	cfg.GiveUp = func(_ netip.Addr, _ ident.Incarnation, n int) { *refusals = append(*refusals, n) }
+	cfg.LostPhones = func(netip.Addr) int { return 0 }
 	s := NewServing(cfg)
 	s.NoteAnswer(sip.Flow{Local: netip.AddrPortFrom(address.IP, 5060)})
 	loop.Every(clock, ProbeEvery, s.Check)

@@ -131,10 +131,12 @@ func (g group) holds(held map[ident.Incarnation]int) (addresses int) {
 	return addresses
 }
 
-// strands reports whether the group holds a floating address on whose segment no other working server is.
+// strands reports whether the group holds an address in whose place no other working server is.
 func (g group) strands(view *cluster.View, held map[ident.Incarnation]int) bool {
 	others := slices.DeleteFunc(slices.Collect(maps.Keys(held)), func(inc ident.Incarnation) bool { return slices.Contains(g, inc) })
 	return slices.ContainsFunc(view.SortedAddresses(), func(address cluster.Address) bool {
-		return slices.Contains(g, address.Holder) && !slices.ContainsFunc(others, func(inc ident.Incarnation) bool { return view.Servers[inc].OnSegment(address.IP) })
+		return slices.Contains(g, address.Holder) && !slices.ContainsFunc(others, func(inc ident.Incarnation) bool {
+			return view.Servers[inc].OnSegment(address.IP) && !view.Servers[inc].Apart(view.Servers[address.Holder])
+		})
 	})
 }

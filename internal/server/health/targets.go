@@ -49,6 +49,9 @@ func (r *Reach) sampleTargets(urgent bool) {
 	r.sampledAt[urgent] = r.Now()
 	if urgent {
 		r.addSample(r.carriers())
+	} else if r.answeringEnds() < cutOffEnds { // So few could not show a cut, which would take its trunks from all servers.
+		own := r.ownCarriers()
+		r.addSample(own[:min(len(own), sampleSize)])
 	}
 	r.samplePhones()
 }
@@ -81,6 +84,39 @@ func (r *Reach) carriers() (flows []sip.Flow) {
 	}
 	r.Rand.Shuffle(len(flows), func(i, j int) { flows[i], flows[j] = flows[j], flows[i] })
 	return flows[:min(len(flows), sampleSize)]
+}
+
+// ownCarriers returns a flow for each trunk on the server's addresses whose carrier is known to answer probes.
+func (r *Reach) ownCarriers() (flows []sip.Flow) {
+	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
+		trunk := r.View.Trunks[name]
+		if !r.sendsFrom(trunk.IP) {
+			continue
+		}
+		for _, flow := range r.Trunks.AllFlows(name) {
+			if slices.ContainsFunc(trunk.Hosts, func(h cluster.TrunkHost) bool {
+				return h.Remote == flow.Remote && h.Answered && h.Health == cluster.HostUp
+			}) {
+				flows = append(flows, flow)
+				break
+			}
+		}
+	}
+	return flows
+}
+
+// trunkIsSilent reports whether one of those is among the ends that have not answered.
+func (r *Reach) trunkIsSilent() bool {
+	return slices.ContainsFunc(r.ownCarriers(), func(flow sip.Flow) bool { return slices.Contains(r.unanswered, flow.Remote) })
+}
+
+func (r *Reach) answeringEnds() (ends int) {
+	for _, t := range r.targets {
+		if t.answers {
+			ends++
+		}
+	}
+	return ends
 }
 
 // askNext probes the first of the chosen targets, if it has had its rest, and returns it.

@@ -184,7 +184,7 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 		address.Refusals, address.Handover = 0, cluster.Handover{At: a.View.Servers[address.Holder].HeardAt}
 	}
 	switch {
-	case address.Fixed || heir.Mode == config.ModeFixed || heir.Mode != config.ModeHook && !a.Move.Slow() || planned && a.drawnAway[address.IP]:
+	case address.Fixed || heir.Mode == config.ModeFixed || !heir.Draws(address) || heir.Mode != config.ModeHook && !a.Move.Slow() || planned && a.drawnAway[address.IP]:
 		address.Giver = 0
 	case planned && to != a.Self:
 		address.Giver = cmp.Or(address.Giver, a.Self) // If there is one, the network never left it.

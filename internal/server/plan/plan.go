@@ -99,11 +99,11 @@ func (p *Plan) Relief(address cluster.Address) ident.Incarnation {
 	// What keeps the holder from serving it may be common to its site.
 	after := p.supposing(func(s *cluster.Server) { s.Fenced, s.Ends = true, cluster.ManySilent }, address.Holder)
 	heir := p.view.Servers[after.heirs[address.IP]]
-	if giver := p.view.Servers[address.Giver]; address.Giver != address.Holder && p.view.Live(address.Giver) && giver.Relieves() && !giver.Ends.Silent() {
+	if giver := p.view.Servers[address.Giver]; address.Giver != address.Holder && p.view.Live(address.Giver) && giver.Relieves() && !giver.CutOff() && giver.CanServe(address) {
 		heir = giver // The network still delivers it there.
 	}
 	// A draining server would hand the address straight back to a holder that is fit.
-	if heir.Standing == cluster.Unfit || heir.Ends.Silent() || !heir.Draws(address) || heir.Draining && p.view.Servers[address.Holder].Standing != cluster.Unfit {
+	if heir.Standing == cluster.Unfit || heir.CutOff() || !heir.CanServe(address) || heir.Draining && p.view.Servers[address.Holder].Standing != cluster.Unfit {
 		return 0
 	}
 	return heir.Incarnation
@@ -118,14 +118,20 @@ func (p *Plan) able(address cluster.Address) []cluster.Server {
 		return p.best(cluster.AsHeir, holder.Place, p.candidates)
 	}
 	mode := cmp.Or(p.byName[address.Home].Mode, holder.Mode)
-	alike := func(s cluster.Server) bool { return mode == "" || s.Mode == mode || s.Mode == "" }
-	if slices.ContainsFunc(servers, alike) {
-		servers = slices.DeleteFunc(servers, func(s cluster.Server) bool { return !alike(s) })
-	}
-	if holder.Ends.Silent() { // Its neighbours may have lost the same uplink, and not know it yet.
+	servers = prefer(servers, func(s cluster.Server) bool { return s.CanServe(address) })
+	servers = prefer(servers, func(s cluster.Server) bool { return mode == "" || s.Mode == mode || s.Mode == "" })
+	if holder.CutOff() { // Its neighbours may have lost the same uplink, and not know it yet.
 		return cluster.AsFarBackup.Best(holder.Place, candidates(servers))
 	}
 	return p.best(cluster.AsHeir, holder.Place, candidates(servers))
+}
+
+// prefer keeps only the servers that suit, if there are any.
+func prefer(servers []cluster.Server, suits func(cluster.Server) bool) []cluster.Server {
+	if !slices.ContainsFunc(servers, suits) {
+		return servers
+	}
+	return slices.DeleteFunc(servers, func(s cluster.Server) bool { return !suits(s) })
 }
 
 // best returns the servers that suit a role best. It returns them all if too few are left in the site to carry its work:
@@ -182,6 +188,7 @@ func (p *Plan) Home(address cluster.Address) (ident.Incarnation, bool) {
 	case !staying, home.Standing == cluster.Limping && home.Incarnation != p.candidates[0].Incarnation:
 	case home.Standing == cluster.Parted && p.candidates[0].Standing != cluster.Parted:
 	case home.Standing == cluster.Unfit && (!address.Fixed || p.candidates[0].Standing != cluster.Unfit):
+	case !home.CanServe(address) && slices.ContainsFunc(p.movers, func(s cluster.Server) bool { return s.CanServe(address) }):
 	case address.Fixed, p.asSteady(home):
 		return home.Incarnation, true
 	}

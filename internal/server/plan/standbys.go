@@ -19,8 +19,8 @@ func (p *Plan) Standbys(ip netip.Addr) (standbys []ident.Incarnation) {
 	address := p.view.Addresses[ip]
 	holder := p.view.Servers[address.Holder]
 	servers := slices.DeleteFunc(slices.Clone(p.movers), func(s cluster.Server) bool {
-		return s.Incarnation == holder.Incarnation || s.Standing != cluster.Steady || s.Mode != holder.Mode || !s.Draws(address) ||
-			s.Ends.Silent() || p.view.Blocked(holder.Incarnation, s.Incarnation)
+		return s.Incarnation == holder.Incarnation || s.Standing != cluster.Steady || s.Mode != holder.Mode || !s.CanServe(address) ||
+			s.CutOff() || p.view.Blocked(holder.Incarnation, s.Incarnation)
 	})
 	if len(servers) == 0 || !p.view.Reachable(ip) {
 		return nil
@@ -56,11 +56,11 @@ func rendezvous(ip netip.Addr, servers []cluster.Server) (chosen cluster.Server)
 
 // standby returns the first of a fenced holder's standbys that may be given work, or 0. It is likely to have the audio already.
 func (p *Plan) standby(address cluster.Address) ident.Incarnation {
-	if holder := p.view.Servers[address.Holder]; !holder.Fenced || holder.Ends.Silent() {
+	if holder := p.view.Servers[address.Holder]; !holder.Fenced || holder.CutOff() {
 		return 0
 	}
 	for _, inc := range p.view.StandbysFor(address) {
-		if server := p.view.Servers[inc]; p.staying(inc) && server.Sound() && p.asSteady(server) {
+		if server := p.view.Servers[inc]; p.staying(inc) && server.Sound() && p.asSteady(server) && server.CanServe(address) {
 			return inc
 		}
 	}

@@ -45,7 +45,7 @@ func catchUp(c *stream, adopted clock.Boot, backlog bool) {
 				c.mu.Lock()
 				c.state.Suspect(adopted)
 				c.mu.Unlock()
-				hasten(c)
+				hasten(c, 0)
 			}
 		})
 	})

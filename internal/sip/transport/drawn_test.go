@@ -72,7 +72,7 @@ func TestAPhoneThatIsCutOffFromItsHeirIsNotTakenForAGap(t *testing.T) {
 		time.Sleep(2 * gapCheckEvery)
 		r.path.lose(p.port, nil)
 		if c := r.streamOf(p.flow); c != nil {
-			hasten(c)
+			hasten(c, 0)
 		}
 		p.wantAnswered(request)
 	})

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"stayline/internal/base/clock"
@@ -11,6 +13,10 @@ const (
 	// longestBackOff is the most that TCP waits between two tries.
 	longestBackOff = 2 * time.Minute
 	backOffPoll    = 250 * time.Millisecond
+	// After an outage of less than backOffMatters a peer tries again as soon as it could be made to.
+	backOffMatters = 2 * answerWait
+	// backOffChecks outlast a router's search for an address that it has given up.
+	backOffChecks = 6
 )
 
 // lastOutage returns the last time in which nothing could leave, because the gate was shut or the process paused.
@@ -60,13 +66,54 @@ func watchForBackOff(c *stream, offset uint32) {
 		switch {
 		case !c.isOpen() || c.wire.info().Bytes_received > 0:
 		case c.wire.missesBytes():
-			stall(c)
+			stall(c, 0)
 		case answered && c.site.open():
 			c.decide(false)
 		default:
 			watchForBackOff(c, offset)
 		}
 	})
+}
+
+// findBackOffs does the same for the connections that this server has kept through an outage, which began at the given time.
+func (t *Transport) findBackOffs(since clock.Boot) {
+	t.mu.RLock()
+	sites := slices.Collect(maps.Values(t.sites))
+	t.mu.RUnlock()
+	var unheard []*stream
+	for _, s := range sites {
+		s.mu.Lock()
+		unheard = append(unheard, s.streams.all()...)
+		s.mu.Unlock()
+	}
+	began := time.Now()
+	for range backOffChecks {
+		unheard = slices.DeleteFunc(unheard, func(c *stream) bool {
+			if !c.isOpen() {
+				return true
+			}
+			heard := time.Duration(c.wire.info().Last_ack_recv)*time.Millisecond < time.Since(began)
+			return c.stallIfPast(since) || heard
+		})
+		if !clock.Pause(t.ctx, answerWait) {
+			return
+		}
+	}
+}
+
+// stallIfPast reports whether the peer has shown that it sent bytes which have not come, and has it show that for the next call.
+func (c *stream) stallIfPast(since clock.Boot) bool {
+	read := c.wire.read.Load()
+	if !c.wire.missesAfter(read) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.wire.read.Load() == read {
+		c.state.Suspect(since)
+		c.site.t.group.Go(func() { stall(c, read) })
+	}
+	return true
 }
 
 func (c *stream) decide(holdsBack bool) {

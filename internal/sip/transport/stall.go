@@ -21,10 +21,10 @@ const (
 	carrierStall = 5 * time.Second
 )
 
-// stall follows an adopted connection whose peer holds back all that it sends, behind bytes that were lost in an outage.
+// stall follows a connection whose peer holds back all that it sends, since the bytes after those read were lost in an outage.
 // A phone's is kept, since that ends within longestBackOff, and some phones take longer to reconnect.
-func stall(c *stream) {
-	hasten(c)
+func stall(c *stream, read uint32) {
+	hasten(c, read)
 	c.decide(true)
 	if c.isCarriers() {
 		time.AfterFunc(carrierStall, func() {
@@ -52,14 +52,14 @@ func (s *site) aroundStall(c *stream, message connection.Message) *stream {
 	return c
 }
 
-// hasten has a peer that is backing off repeat at once the bytes that were lost with the last holder. No segment can ask
+// hasten has a peer that is backing off repeat at once the lost bytes that follow those read. No segment can ask
 // for that. But an ICMP message can tell it that they were lost to an outage, and not to congestion (RFC 6069).
 // To a TCP that lacks this, it is a soft error (RFC 1122 §4.2.3.9).
-func hasten(c *stream) {
+func hasten(c *stream, read uint32) {
 	start := c.wire.start
-	hint := unreachable(start.Local, start.Remote, start.Next.Receive)
+	hint := unreachable(start.Local, start.Remote, start.Next.Receive+read)
 	for range hints {
-		if !c.isOpen() || c.wire.info().Bytes_received > 0 || !c.site.open() {
+		if !c.isOpen() || c.wire.read.Load() != read || !c.site.open() {
 			return
 		}
 		c.site.t.resets.send(start.Remote.Addr(), hint)

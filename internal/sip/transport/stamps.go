@@ -66,9 +66,13 @@ type pauses struct {
 }
 
 func (t *Transport) watchClock() {
+	var followed clock.Boot
 	for running := true; running; running = clock.Pause(t.ctx, wakeEvery) {
 		t.pauses.last(clock.BootNow())
-		t.lastOutage()
+		if from, to, over := t.lastOutage(); over && to != followed && to.Sub(from) >= backOffMatters {
+			followed = to
+			t.group.Go(func() { t.findBackOffs(from) })
+		}
 	}
 }
 

@@ -176,13 +176,16 @@ func setPriority(fd int, priority gate.Priority) error {
 }
 
 // missesBytes reports whether nothing has come on a restored socket, though the peer says that it has sent more.
-func (w *wire) missesBytes() (misses bool) {
+func (w *wire) missesBytes() bool { return w.missesAfter(0) }
+
+// missesAfter is the same for any socket, of which so many bytes have been read.
+func (w *wire) missesAfter(read uint32) (misses bool) {
 	w.usable.Lock()
 	defer w.usable.Unlock()
-	if w.read.Load() == 0 && !w.frozen.Load() && w.stream.site.open() {
+	if w.read.Load() == read && !w.frozen.Load() && w.stream.site.open() {
 		_ = rawconn.Control(w.raw, func(fd int) (err error) {
 			if unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ); unread == 0 {
-				misses, err = tcprepair.PeerIsPast(fd, w.start.Next.Receive)
+				misses, err = tcprepair.PeerIsPast(fd, w.start.Next.Receive+read)
 			}
 			return err
 		})

@@ -186,6 +186,9 @@ func (l *Link) receive(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
+	if view := l.view.Load(); greeting.From == 0 && view != nil {
+		return join(l.ctx, l.cfg.Self.Endpoint, conn, reader, view, greeting.To)
+	}
 	if greeting.To != l.cfg.Self.Incarnation {
 		return fmt.Errorf("it is meant for incarnation %d", greeting.To)
 	}
@@ -301,7 +304,7 @@ func (o *outbox) connect(ctx context.Context, to ident.Endpoint) (*tls.Conn, err
 func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
 	cfg := o.link.cfg
 	conn, err := o.connect(ctx, o.to.Endpoint)
-	if members := o.link.view.Load().Transits(cfg.Self.Incarnation, o.to.Incarnation); err != nil && len(members) > 0 {
+	if members := o.link.view.Load().SignallingTransits(cfg.Self.Incarnation, o.to.Incarnation); err != nil && len(members) > 0 {
 		conn, err = o.dialAround(ctx, members)
 	}
 	if err != nil {

@@ -19,7 +19,7 @@ import (
 	"stayline/internal/cluster"
 )
 
-// Where a cut between sites replaces nobody, servers connect by way of a member that reaches both. The member only passes
+// Where a cut between sites replaces nobody, servers connect by way of a member or a third site's server. That only passes
 // bytes, and the servers shake hands through it.
 
 // directAgain is how often the direct way is tried meanwhile.
@@ -111,24 +111,31 @@ func PassOn(ctx context.Context, at ident.Endpoint, secure *tls.Config, view fun
 	accept(ctx, listener, func(conn net.Conn) {
 		from := tls.Server(conn, secure)
 		_ = conn.SetDeadline(time.Now().Add(dialTime))
-		greeting, err := readFrame[hello](from)
-		to, known := view().Servers[greeting.To]
-		if err != nil || !known {
-			return
+		if greeting, err := readFrame[hello](from); err == nil {
+			_ = join(ctx, at, from, from, view(), greeting.To) // Most members cannot reach it.
 		}
-		onward, err := dialerAt(at.Addr(), func(uintptr) error { return nil }).DialContext(ctx, "tcp4", to.Endpoint.For(ident.PeerLink).String())
-		if err != nil {
-			return
-		}
-		_, _ = conn.SetDeadline(time.Time{}), socketOf(onward).SetLinger(0)
-		pass := func(to, from net.Conn) {
-			_, _ = io.Copy(to, from)
-			_, _ = conn.Close(), onward.Close()
-		}
-		var back sync.WaitGroup
-		back.Go(func() { pass(from, onward) })
-		pass(onward, from)
-		back.Wait()
 	})
+	return nil
+}
+
+// join passes the rest of a connection, which is read from unread, on to a server, until either side ends it.
+func join(ctx context.Context, at ident.Endpoint, conn net.Conn, unread io.Reader, view *cluster.View, server ident.Incarnation) error {
+	to, known := view.Servers[server]
+	if !known {
+		return errors.New("it is meant for an unknown server")
+	}
+	onward, err := dialerAt(at.Addr(), func(uintptr) error { return nil }).DialContext(ctx, "tcp4", to.Endpoint.For(ident.PeerLink).String())
+	if err != nil {
+		return err
+	}
+	_, _ = conn.SetDeadline(time.Time{}), socketOf(onward).SetLinger(0)
+	pass := func(to io.Writer, from io.Reader) {
+		_, _ = io.Copy(to, from)
+		_, _ = socketOf(conn).Close(), onward.Close()
+	}
+	var back sync.WaitGroup
+	back.Go(func() { pass(conn, onward) })
+	pass(onward, unread)
+	back.Wait()
 	return nil
 }

@@ -1,0 +1,153 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+)
+
+const (
+	// A way is watched by the last wayWitnesses phones that answered on it, out of a sample of waySample of the server's.
+	wayWitnesses, waySample = 16, 256
+	// A way is lost after lostRounds of probes without an answer. After goneRounds its phones are taken to have gone.
+	lostRounds, goneRounds = 10, 100
+	wayCallID              = "reach-way-"
+)
+
+// ways judges the way from each address to its own phones. An answer from a carrier, or at another address, says
+// nothing of that: it may have come through another router, or in the other family.
+type ways struct {
+	of        map[netip.Addr]*way
+	sampledAt time.Time
+	probes    uint64
+}
+
+// way outlasts a tenure, so that an address which returns to a server that is still cut off leaves again.
+type way struct {
+	// phones are a sample of those that are registered on the address, and witnesses have answered. Both are asked in turn.
+	phones, witnesses []sip.Flow
+	turn              int
+	// silent are the witnesses that have been asked, in so many rounds since silentSince, with no answer from any phone.
+	silent      []sip.Flow
+	rounds      int
+	silentSince time.Time
+	restsUntil  time.Time
+}
+
+// probeWays is a part of each round. It sends nothing while the server's other probes bring answers from an address's phones.
+func (r *Reach) probeWays() {
+	if r.Now().Sub(r.ways.sampledAt) >= sampleEvery {
+		r.ways.sampledAt = r.Now()
+		r.SamplePhones(waySample, func(flows []sip.Flow) { r.Loop.Post(func() { r.notePhones(flows) }) })
+	}
+	for _, ip := range slices.SortedFunc(maps.Keys(r.ways.of), netip.Addr.Compare) {
+		switch w := r.ways.of[ip]; {
+		case !r.sendsFrom(ip) || !r.arrived(ip, arrivalTime) || r.Outages.Suspended() || r.Outages.catchingUp():
+			w.silent, w.rounds = nil, 0
+		case w.rounds >= goneRounds:
+			w.forgetSilent()
+		case !r.Now().Before(w.restsUntil):
+			r.probeWay(w)
+		}
+	}
+}
+
+// probeWay follows a silence up in every round. It then asks other phones too, since the witnesses may share an office.
+func (r *Reach) probeWay(w *way) {
+	others := 1
+	if w.rounds >= doubtProbes && w.rounds < 2*lostRounds { // That covers the whole sample.
+		others = wayWitnesses
+	}
+	for range min(others, len(w.phones)) {
+		if w.turn++; !slices.Contains(w.witnesses, w.phones[w.turn%len(w.phones)]) {
+			r.askOnWay(w.phones[w.turn%len(w.phones)])
+		}
+	}
+	if len(w.witnesses) == 0 {
+		w.restsUntil = r.Now().Add(sampleEvery)
+		return
+	}
+	witness := w.witnesses[0]
+	w.witnesses = append(slices.Delete(w.witnesses, 0, 1), witness)
+	if !slices.Contains(w.silent, witness) {
+		w.silent = append(w.silent, witness)
+	}
+	switch w.rounds++; {
+	case w.rounds == 1:
+		w.silentSince = r.Now()
+	case w.rounds == doubtProbes: // They may have unregistered, or come back on other flows.
+		r.ways.sampledAt = time.Time{}
+	case w.rounds == lostRounds && len(w.silent) == 1: // One phone shows nothing.
+		w.forgetSilent()
+	}
+	r.askOnWay(witness)
+}
+
+func (r *Reach) askOnWay(flow sip.Flow) {
+	r.ways.probes++
+	probe := target{flow: flow, callID: fmt.Sprintf("%s%x-%x", wayCallID, uint64(r.Self), r.ways.probes), cseq: 1}
+	r.SendSIP(sip.Packet{Flow: flow, Data: probe.options(r.View)})
+}
+
+// notePhones takes a sample. One that is short has all the phones of the addresses whose registrations have been loaded.
+func (r *Reach) notePhones(flows []sip.Flow) {
+	for _, w := range r.ways.of {
+		w.phones = nil
+	}
+	for _, flow := range flows {
+		ip := flow.Local.Addr()
+		if r.ways.of[ip] == nil {
+			r.ways.of[ip] = &way{restsUntil: r.Now().Add(probeRest + ProbeEvery)}
+		}
+		r.ways.of[ip].phones = append(r.ways.of[ip].phones, flow)
+	}
+	for ip, w := range r.ways.of {
+		if len(flows) < waySample && r.sendsFrom(ip) && r.Now().Sub(r.Addresses.InheritedAt(ip)) > arrivalTime {
+			left := func(f sip.Flow) bool { return !slices.Contains(w.phones, f) }
+			if w.witnesses, w.silent = slices.DeleteFunc(w.witnesses, left), slices.DeleteFunc(w.silent, left); len(w.silent) == 0 {
+				w.rounds = 0
+			}
+		}
+	}
+}
+
+// AnsweredOnWay sees each message from an end, and takes it if probeWay had asked for it. A late answer counts too,
+// since phones that are short of CPU answer late.
+func (r *Reach) AnsweredOnWay(message sipgo.Message, flow sip.Flow) bool {
+	response, is := message.(*sipgo.Response)
+	if !is || response.CSeq().MethodName != sipgo.OPTIONS {
+		return false
+	}
+	ours := strings.HasPrefix(response.CallID().Value(), wayCallID)
+	if w := r.ways.of[flow.Local.Addr()]; w != nil && (ours || slices.Contains(w.witnesses, flow) || slices.Contains(w.phones, flow)) {
+		if w.rounds >= doubtProbes { // The way works, so those that have had their time to answer have gone.
+			w.forgetSilent()
+		}
+		w.silent, w.rounds, w.restsUntil = nil, 0, r.Now().Add(probeRest+ProbeEvery)
+		if len(w.witnesses) < wayWitnesses && !slices.Contains(w.witnesses, flow) {
+			w.witnesses = append(w.witnesses, flow)
+		}
+	}
+	return ours
+}
+
+func (w *way) forgetSilent() {
+	w.witnesses = slices.DeleteFunc(w.witnesses, func(f sip.Flow) bool { return slices.Contains(w.silent, f) })
+	w.silent, w.rounds = nil, 0
+}
+
+// LostPhones returns how many phones of an address have stopped answering, if none of its phones answers while other
+// ends of the server do. It is otherwise 0. A server that no end answers asks to be replaced as a whole.
+func (r *Reach) LostPhones(ip netip.Addr) int {
+	if w := r.ways.of[ip]; w != nil && w.rounds >= lostRounds && r.tested && r.touchedAt.Sub(w.silentSince) > ProbeEvery {
+		return len(w.silent)
+	}
+	return 0
+}

@@ -31,9 +31,12 @@ type billing struct {
 	// Record grows as the call goes on. It lists a leg once that has left.
 	Record records.Record `cbor:"1,keyasint"`
 	// Recorded says that it has been given.
-	Recorded bool    `cbor:"4,keyasint,omitempty"`
-	Silence  silence `cbor:"32,keyasint,omitzero"`
-	Bounds   bounds  `cbor:"100,keyasint,omitzero" level:"1"`
+	Recorded bool     `cbor:"4,keyasint,omitempty"`
+	Silence  timeline `cbor:"32,keyasint,omitzero"`
+	Bounds   bounds   `cbor:"100,keyasint,omitzero" level:"1"`
+	Shares   shares   `cbor:"175,keyasint,omitzero" level:"3"`
+	// unsentEnd is set if the last step ended the call of our own accord. Its ends talk on until that step's messages leave.
+	unsentEnd time.Time
 }
 
 // bounds keeps what the closed bills of its legs say of a call's own. A moment that is zero adds no doubt.
@@ -86,6 +89,14 @@ func (b *billing) endBy(m liveness.Moment) {
 	b.Record.EndedAt, b.Bounds.End = txn.Earliest(b.Record.EndedAt, m.At), b.end().Sooner(m)
 }
 
+// endLeft takes the time at which the last step's messages left.
+func (b *billing) endLeft(at time.Time) {
+	if !b.unsentEnd.IsZero() && b.end().Earliest.Equal(b.unsentEnd) && at.After(b.unsentEnd) {
+		b.Record.EndedAt, b.Bounds.End = at, liveness.Exactly(at)
+	}
+	b.unsentEnd = time.Time{}
+}
+
 func (b *billing) end() liveness.Moment {
 	return cmp.Or(b.Bounds.End, liveness.Exactly(b.Record.EndedAt))
 }
@@ -114,8 +125,8 @@ func (b *billing) noteEnd(why routing.Failure) {
 
 // openBill gives a leg that is about to leave its line in the record.
 func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
-	if l.Life.Answered() {
-		l.Place.Line, l.Place.EndsCall = len(b.Record.Legs), endsCall
+	if l.Place.Line = len(b.Record.Legs); l.Life.Answered() {
+		l.Place.EndsCall = endsCall
 		l.Life.Leave(now)
 	}
 	if l.ID == callerLeg {
@@ -128,8 +139,13 @@ func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
 func (b *billing) closeBill(l *leg.Leg) liveness.Moment {
 	bill := l.Life.Bill()
 	if b.Record.Legs[l.Place.Line] = lineOf(l, bill); l.Place.EndsCall {
-		b.endBy(bill.End.NotBefore(l.Place.Succeeds))
+		left := bill.End.NotBefore(l.Place.Succeeds)
+		if b.Record.Cause == routing.Completed.Cause && left.Latest.Before(b.end().At) { // Its BYE was read after a later one.
+			b.hungUp(l)
+		}
+		b.endBy(left)
 	}
+	b.shareLeg(l, bill.End.At)
 	if l.ID == callerLeg {
 		b.Bounds.Start = bill.Start
 	}
@@ -175,6 +191,7 @@ func (b *billing) giveRecord() *records.Record {
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
 		r.DoubtMS = liveness.Bill{Start: cmp.Or(b.Bounds.Start, liveness.Exactly(*r.AnsweredAt)), End: b.end()}.Doubt().Milliseconds()
 		r.Status, r.SilentMS = sipgo.StatusOK, min(b.Silence.within(*r.AnsweredAt, r.EndedAt).Milliseconds(), r.BillableMS)
+		b.Shares.close(&r)
 	}
 	r.CloseVisits()
 	b.Recorded, b.Record.Legs, b.Record.Owners, b.Record.Transfers = true, nil, nil, nil

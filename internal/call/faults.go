@@ -86,7 +86,6 @@ func (s faults) adopted(e Adopted) {
 		}
 	}
 	s.Offered = false
-	s.awaitAsked()
 	s.Alarm.prolong(s.Now)
 	for _, l := range s.Legs {
 		s.On(l).Route().FindDevice()
@@ -117,14 +116,13 @@ func (s faults) noteBegun(event Event) {
 		res, _ := e.Message.(*sipgo.Response)
 		s.Begun = res != nil && res.CSeq().MethodName == sipgo.INVITE && res.StatusCode != sipgo.StatusTrying && res.StatusCode != sipgo.StatusBadExtension
 	}
-	s.awaitAsked()
 }
 
-// awaitAsked puts off the end of a ring time, a little at each step, until a callee has said whether it rings or has had its time.
-func (s faults) awaitAsked() {
+// awaitAnswers puts off the end of a ring time, a little at each step, until a callee has said whether it rings or has had its time.
+func (s faults) awaitAnswers() {
 	const putOff = 100 * time.Millisecond
 	for _, l := range s.Legs {
-		if s.Begun || !isInvited(l) || !l.Out.AskOnly || s.Now.Sub(s.Record.Owners[len(s.Record.Owners)-1].Since) > txn.T2 {
+		if !isInvited(l) || !s.isAsked(l) && !l.Life.MayHaveAnswered(s.Now) {
 			continue
 		}
 		for _, b := range s.Hunt.Path(l.Place.Branch) {
@@ -133,6 +131,10 @@ func (s faults) awaitAsked() {
 			}
 		}
 	}
+}
+
+func (s faults) isAsked(l *leg.Leg) bool {
+	return !s.Begun && l.Out.AskOnly && s.Now.Sub(s.Record.Owners[len(s.Record.Owners)-1].Since) <= txn.T2
 }
 
 // mayBeRefused reports whether the lost owner may have given the caller 503, because the first save was late. Its INVITEs

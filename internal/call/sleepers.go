@@ -40,6 +40,8 @@ type sleeper struct {
 	// An heir pushes again, since it cannot know whether the webhook was reached.
 	pushed, pushFailed bool
 	lookAt             time.Time
+	// lateUntil is set while one that was rung without having registered may still do so, on another connection.
+	lateUntil time.Time
 }
 
 func (m *sleeper) awaited() bool { return !m.Until.IsZero() }
@@ -65,7 +67,7 @@ func (all sleepers) find(phone Phone, contact registrar.Contact) *sleeper {
 
 func (all sleepers) deadline() (next time.Time) {
 	for _, m := range all {
-		if m.awaited() {
+		if m.awaited() || !m.lateUntil.IsZero() {
 			next = txn.Earliest(next, m.lookAt, m.Until)
 		}
 	}
@@ -81,9 +83,11 @@ func (d *dialler) mustWake(s *step, branch int, phone Phone, contact registrar.C
 	if contact.LastAwake.IsZero() {
 		return false
 	}
-	if m := d.Sleepers.find(phone, contact); m != nil {
-		return m.awaited()
+	known := d.Sleepers.find(phone, contact)
+	if known != nil && (known.awaited() || known.Branch == branch) {
+		return known.awaited()
 	}
+	d.Sleepers = slices.DeleteFunc(d.Sleepers, func(m *sleeper) bool { return m == known }) // It may be asleep again.
 	m := newSleeper(phone, contact, s.Now.Add(wakeTime))
 	m.Branch, d.Sleepers = branch, append(d.Sleepers, m)
 	return true
@@ -97,7 +101,9 @@ func (d *dialler) wake(s *step) {
 	d.Sleepers = slices.DeleteFunc(d.Sleepers, func(m *sleeper) bool { return txn.Due(m.Until, s.Now) })
 	for _, m := range d.Sleepers {
 		switch {
-		case !m.awaited() || m.lookAt.After(s.Now):
+		case m.lookAt.After(s.Now):
+		case !m.awaited():
+			m.follow(s)
 		case !s.Admitted:
 			m.lookAt = s.Now.Add(time.Millisecond)
 			s.Note(leg.Admission)
@@ -123,16 +129,62 @@ func (d *dialler) push(s *step, m *sleeper) {
 	}
 }
 
+// follow has an INVITE that the mobile has not responded to go wherever that registers next.
+func (m *sleeper) follow(s *step) {
+	if txn.Expired(&m.lateUntil, s.Now); m.lateUntil.IsZero() {
+		return
+	}
+	m.lookAt = s.Now.Add(wakePoll)
+	for _, l := range s.Legs {
+		if l.Phone() == m.Phone && isInvited(l) && !l.Out.Proceeding {
+			l.Path.Suspect()
+			s.Locate(m.Phone)
+		}
+	}
+}
+
 // ringWoken also rings a mobile that could not be pushed, since it may be awake.
 func (d *dialler) ringWoken(s *step, e Located) {
 	for _, m := range d.Sleepers {
 		for _, contact := range e.Contacts {
-			if m.awaited() && m.Phone == e.Phone && push.DeviceIn(contact.URI) == m.Device && m.mayBeAwake(contact) {
+			if !m.awaited() || m.Phone != e.Phone {
+				break
+			}
+			if d.Sleepers.find(m.Phone, contact) == nil && m.mayHaveBecome(contact, e.Contacts) {
+				m.Device = push.DeviceIn(contact.URI)
+			}
+			if push.DeviceIn(contact.URI) == m.Device && m.mayBeAwake(contact) {
+				if m.pushFailed {
+					m.lateUntil = m.Until
+				}
 				m.Until = time.Time{}
 				d.dialPhone(s, m.Branch, m.Phone, contact)
 			}
 		}
 	}
+	d.ringStrangers(s, e)
+}
+
+// ringStrangers rings the apps that have registered beside one that is awaited. That is how one looks which has a new token and no instance.
+func (d *dialler) ringStrangers(s *step, e Located) {
+	i := slices.IndexFunc(d.Sleepers, func(m *sleeper) bool { return m.awaited() && m.Phone == e.Phone })
+	if i < 0 {
+		return
+	}
+	branch, pushedAt := d.Sleepers[i].Branch, d.Sleepers[i].Until.Add(-wakeTime)
+	for _, contact := range e.Contacts {
+		if contact.LastAwake.After(pushedAt) && d.Sleepers.find(e.Phone, contact) == nil {
+			awake := newSleeper(e.Phone, contact, time.Time{})
+			awake.Branch, d.Sleepers = branch, append(d.Sleepers, awake)
+			d.dialPhone(s, branch, e.Phone, contact)
+		}
+	}
+}
+
+// mayHaveBecome reports whether a contact with an unknown token may be the mobile's, which can change that as it wakes
+// (RFC 8599 §4.1.2). The old one has then gone from among all of the phone's.
+func (m *sleeper) mayHaveBecome(contact registrar.Contact, all []registrar.Contact) bool {
+	return contact.LastAwake.After(m.Registered) && !slices.ContainsFunc(all, func(c registrar.Contact) bool { return push.DeviceIn(c.URI) == m.Device })
 }
 
 func (d *dialler) pushFailed(e PushFailed) {

@@ -1,10 +1,13 @@
 package call_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
 )
 
 func (w *world) mobile(extension string) *end {
@@ -67,5 +70,50 @@ func TestMobileThatCannotBePushedIsRungAtOnce(t *testing.T) {
 	scripted(t, func(w *world) {
 		w.pushFails = true
 		w.connect(w.phone("100"), "101", w.mobile("101"))
+	})
+}
+
+func TestMobileThatWakesWithANewTokenIsRung(t *testing.T) {
+	for _, replacesItsBinding := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			mobile := w.mobile("101")
+			w.phone("100").Dial("101")
+			if w.wait(2 * time.Second); !replacesItsBinding {
+				mobile = w.mobile("101")
+			}
+			mobile.registeredWith, mobile.lastAwake = mobile.registeredWith+"ef", w.now
+			w.wait(time.Second)
+			expect(w, "pushes and calls", [2]int{len(w.pushes), len(mobile.Calls)}, [2]int{1, 1})
+		})
+	}
+}
+
+func TestMobileIsPushedEachTimeThatAHuntComesToIt(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			f.Tenants[0].Groups = append(f.Tenants[0].Groups, directory.Group{Extension: "290", Members: []directory.Destination{"101"}, RingSeconds: 5, NoAnswer: "101"})
+		})
+		mobile := w.mobile("101")
+		w.phone("100").Dial("290")
+		for rung := range 2 {
+			w.wait(2 * time.Second)
+			expect(w, "pushes and calls", [2]int{len(w.pushes), len(mobile.Calls)}, [2]int{rung + 1, rung})
+			mobile.lastAwake = w.now
+			w.wait(3 * time.Second)
+		}
+		expect(w, "its calls", len(mobile.Calls), 2)
+	})
+}
+
+func TestMobileThatWakesAfterItsPushHasFailedIsRungOnItsNewConnection(t *testing.T) {
+	scripted(t, func(w *world) {
+		mobile := w.overTLS(w.mobile("101"))
+		w.pushFails, mobile.broken = true, mobile.Flow
+		w.phone("100").Dial("101")
+		w.wait(6 * time.Second)
+		mobile.Flow.Remote = netip.AddrPortFrom(mobile.Flow.Remote.Addr(), 6000)
+		mobile.flows, mobile.lastAwake = []sip.Flow{mobile.Flow}, w.now
+		w.wait(500 * time.Millisecond)
+		expect(w, "its calls", len(mobile.Calls), 1)
 	})
 }

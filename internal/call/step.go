@@ -43,6 +43,7 @@ func (c *call) begin(env *Env) *step {
 	for _, l := range c.Legs {
 		l.Life.Sent(env.SentAt)
 	}
+	c.endLeft(env.SentAt)
 	faults{s}.withdrawLateTransfer()
 	return s
 }
@@ -169,6 +170,7 @@ func (s *step) settle() Effects {
 	s.settleScript()
 	s.Pickup.settle(s)
 	s.Verifying.settle(s)
+	faults{s}.awaitAnswers()
 	s.Hunt.settle(s)
 	s.eachLeg(leg.Side.SettleAnchor)
 	s.Hunt.prepareInvites(s)
@@ -204,13 +206,13 @@ func (s *step) settleBills() {
 	s.followAnswer(s.leg(callerLeg))
 	open := false
 	for _, l := range s.Legs {
-		if l.Life.Leaving() && s.On(l).Presence().Inquire() {
+		if l.Life.SettleCancel(l.Out != nil, s.Now); l.Life.Leaving() && s.On(l).Presence().Inquire() {
 			if left := s.closeBill(l); s.Transfer != nil && s.Transfer.By == l.ID {
 				s.Transfer.Left, s.Bounds.Transferor = left.At, left
 			}
 			s.Note(leg.Witnessed) // Its anchor may now be removed, and the end told, so an heir could not learn the same again.
 		}
-		open = open || l.Life.Leaving()
+		open = open || l.Life.Leaving() || l.Life.Cancelled()
 	}
 	if s.Ended && !s.Recorded && !open {
 		s.out.Record = s.giveRecord()
@@ -224,7 +226,7 @@ func (s *step) effects() Effects {
 	s.publish()
 	out, saving := s.out, s.Saving()
 	if saving == leg.SaveFirst {
-		s.Admitted = true
+		s.Admitted, s.Shares.Whole = true, s.Shares.Whole || !s.Admitted
 		for _, l := range s.Legs {
 			l.Saved()
 		}
@@ -255,7 +257,9 @@ func (s *step) end(why routing.Failure, at time.Time) {
 	}
 	s.Ended = true
 	s.Note(leg.LegsChanged)
-	s.noteEnd(why)
+	if s.noteEnd(why); s.Record.HungUpBy == hungUpByServer && s.Transfer == nil && !s.GaveAway && why != routing.Vanished {
+		s.unsentEnd = at
+	}
 	for _, l := range s.Legs {
 		if l.In.Unanswered() {
 			l.Place.Refusal = why.Status
@@ -277,8 +281,17 @@ func (s *step) leave(l *leg.Leg) {
 		s.NoteIf(l.Calling(), leg.LegsChanged) // An heir would repeat its INVITE, and so ring it again.
 		if !s.leavesUnlisted(l) {
 			s.openBill(l, s.Ended && l.State == leg.Up && paired, s.Now)
+			s.awaitAnswer(l)
 		}
 	}
 	s.wrapUp(l)
 	s.On(l).Leave()
+}
+
+// awaitAnswer keeps a callee's line in the record open if its 200 may be on the way. A carrier may also answer, and begin to
+// charge, while our CANCEL waits for the store. A call that was not admitted in time has rung nobody.
+func (s *step) awaitAnswer(l *leg.Leg) {
+	if isInvited(l) && s.Record.Cause != routing.Overloaded.Cause && (l.Life.MayHaveAnswered(s.Now) || l.Trunk != "" && l.Out.Proceeding) {
+		l.Life.Cancel(s.Now)
+	}
 }

@@ -300,6 +300,8 @@ func (s transfers) join(o transfers) {
 	o.Legs = slices.DeleteFunc(o.Legs, func(l *leg.Leg) bool {
 		moves := l != replaced && l.State != leg.Clearing
 		if moves {
+			o.shareLeg(l, s.Now)
+			l.Place.JoinedAt = s.Now
 			s.takeLeg(l)
 		}
 		return moves

@@ -155,7 +155,7 @@ func (r *Record) times() []*time.Time {
 		all = append(all, &r.Queues[i].JoinedAt)
 	}
 	for i := range r.Reached {
-		all = append(all, &r.Reached[i].At)
+		all = append(all, &r.Reached[i].At, &r.Reached[i].AnsweredAt)
 	}
 	return all
 }

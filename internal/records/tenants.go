@@ -17,25 +17,36 @@ type Reached struct {
 	Direction string `json:"direction,omitempty" cbor:"6,keyasint,omitempty"`
 	// AnsweredMS is how long the cluster itself answered the call for the tenant, as in a menu, and so without a leg.
 	AnsweredMS int64 `json:"answered_ms,omitempty" cbor:"36,keyasint,omitempty" level:"2"`
+	// AnsweredAt and BillableMS are the tenant's part of the call. Without them, that is worked out from its legs.
+	AnsweredAt time.Time `json:"answered_at,omitzero" cbor:"170,keyasint,omitzero" level:"3"`
+	BillableMS int64     `json:"billable_ms,omitempty" cbor:"171,keyasint,omitempty" level:"3"`
+}
+
+// ReachedAt returns nil unless the call has come to that other tenant.
+func (r *Record) ReachedAt(tenant string) *Reached {
+	if i := slices.IndexFunc(r.Reached, func(reached Reached) bool { return reached.Tenant == tenant }); i >= 0 {
+		return &r.Reached[i]
+	}
+	return nil
 }
 
 // Reach notes the first time that the call comes to a tenant other than its own.
 func (r *Record) Reach(reached Reached) {
-	if reached.Tenant != r.Tenant && !slices.ContainsFunc(r.Reached, func(known Reached) bool { return known.Tenant == reached.Tenant }) {
+	if reached.Tenant != r.Tenant && r.ReachedAt(reached.Tenant) == nil {
 		r.Reached = append(r.Reached, reached)
 	}
 }
 
 // Answer notes a time for which the cluster itself has answered the call for a tenant.
 func (r *Record) Answer(tenant string, d time.Duration) {
-	if i := slices.IndexFunc(r.Reached, func(reached Reached) bool { return reached.Tenant == tenant }); i >= 0 {
-		r.Reached[i].AnsweredMS += d.Milliseconds()
+	if reached := r.ReachedAt(tenant); reached != nil {
+		reached.AnsweredMS += d.Milliseconds()
 	}
 }
 
 // Absorb notes the tenants of another call, whose legs a transfer brings into this one.
 func (r *Record) Absorb(other *Record) {
-	r.Reach(Reached{other.Tenant, other.From, other.FromName, other.To, other.StartedAt, other.Direction, 0})
+	r.Reach(Reached{Tenant: other.Tenant, From: other.From, FromName: other.FromName, To: other.To, At: other.StartedAt, Direction: other.Direction})
 	for _, reached := range other.Reached {
 		reached.AnsweredMS = 0 // The other call's record bills that.
 		r.Reach(reached)
@@ -54,11 +65,10 @@ func (r Record) For(tenant string) Record {
 	view.Transfers = slices.DeleteFunc(slices.Clone(r.Transfers), func(t Transfer) bool { return foreign(t.Tenant) })
 	view.Queues = slices.DeleteFunc(slices.Clone(r.Queues), func(v Visit) bool { return foreign(v.Tenant) })
 	view.Reached = nil
-	i := slices.IndexFunc(r.Reached, func(reached Reached) bool { return reached.Tenant == tenant })
-	if i < 0 {
+	at := r.ReachedAt(tenant)
+	if at == nil {
 		return view
 	}
-	at := r.Reached[i]
 	if at.From != r.From {
 		view.Verification, view.Attestation = "", ""
 	}
@@ -71,6 +81,9 @@ func (r Record) For(tenant string) Record {
 		view.SIPCallID, view.BillableMS = l.SIPCallID, min(view.BillableMS+l.BillableMS, r.BillableMS)
 		view.DoubtMS += l.DoubtMS
 	}
+	if !at.AnsweredAt.IsZero() {
+		view.BillableMS = at.BillableMS
+	}
 	if view.BillableMS > 0 { // The call's own length has bounded it.
 		view.DoubtMS = max(view.DoubtMS, r.DoubtMS)
 	}
@@ -81,6 +94,8 @@ func (r Record) For(tenant string) Record {
 		if len(view.Legs) > 0 && !slices.ContainsFunc(view.Legs, func(l Leg) bool { return !slices.Contains(busyStatuses, l.Status) }) {
 			view.Cause, view.Status = "busy", view.Legs[0].Status
 		}
+	case !at.AnsweredAt.IsZero():
+		view.AnsweredAt = new(at.AnsweredAt)
 	case r.AnsweredAt.After(at.At):
 		view.AnsweredAt = r.AnsweredAt
 	default: // It was transferred here.

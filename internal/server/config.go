@@ -17,7 +17,6 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
-	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/edge"
 	"stayline/internal/server/health"
@@ -54,7 +53,7 @@ type Config struct {
 	Ledger      *ledger.Session
 	Directory   func() directory.Directory
 	Guard       edge.Guard
-	Relay       media.Relay
+	Relay       holder.Relay
 	Addresses   Addresses
 	Network     holder.Network // Needed only where moves are slow.
 	Trunks      Trunks

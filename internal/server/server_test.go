@@ -11,15 +11,15 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger/ledgertest"
-	"stayline/internal/media"
 	"stayline/internal/server/health"
+	"stayline/internal/server/holder"
 	"stayline/internal/server/part/parttest"
 	"stayline/internal/server/router"
 )
 
 // unused stands in for the ports that a test does not reach.
 type unused struct {
-	media.Relay
+	holder.Relay
 	Trunks
 }
 

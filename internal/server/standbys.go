@@ -81,7 +81,7 @@ func (c copiedConnections) Leave(ip netip.Addr, done func()) {
 
 // copiedRelay is the relay as owners' orders reach it.
 type copiedRelay struct {
-	media.Relay
+	holder.Relay
 	copies *standby.Holder
 	keeper *standby.Keeper
 }

@@ -79,7 +79,7 @@ func (j *judge) checkBills(record records.Record) {
 		return
 	}
 	for i, e := range ends {
-		if j.wasCancelled(e) && !j.bridged(e) && legs[i].BillableMS > 0 {
+		if j.wasCancelled(e) && !j.bridged(e) && legs[i].BillableMS > 0 && sinceStart(e.Answered) > j.cancelled[e.SIPCallID] {
 			j.world.fail("%v was billed %d ms, though it answered after it was cancelled", e, legs[i].BillableMS)
 		}
 	}

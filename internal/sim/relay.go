@@ -78,13 +78,27 @@ func (r *relay) Reserve(anchors []netip.AddrPort) {
 	}
 }
 
+func (r *relay) isFree(at netip.AddrPort) bool {
+	return r.anchors[at] == nil && r.reserved[at] <= r.in.world.now
+}
+
+func (r *relay) FreePercent(ip netip.Addr) int {
+	free := 0
+	for i := range anchorsPerAddress {
+		if r.isFree(netip.AddrPortFrom(ip, uint16(firstAnchor+2*i))) {
+			free++
+		}
+	}
+	return 100 * free / anchorsPerAddress
+}
+
 func (r *relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	w := r.in.world
 	if !r.in.held[ip] {
 		return netip.AddrPort{}, media.ErrNotHeld
 	}
 	for _, i := range w.rand.Perm(anchorsPerAddress) {
-		if at := netip.AddrPortFrom(ip, uint16(firstAnchor+2*i)); r.anchors[at] == nil && r.reserved[at] <= w.now {
+		if at := netip.AddrPortFrom(ip, uint16(firstAnchor+2*i)); r.isFree(at) {
 			r.Reserve([]netip.AddrPort{at})
 			r.allocated[at] = true
 			return at, nil

@@ -104,11 +104,34 @@ func (a *Audio) settle(s Side) {
 	if a.Anchor.IsValid() && !a.needsOnward(s) || s.State == Clearing || !a.allocateAt.IsZero() {
 		return
 	}
-	allocation := Allocation{Leg: s.ID, IPv6: s.audioOverIPv6(), Onward: a.Anchor.IsValid()}
+	allocation := Allocation{Leg: s.ID, IPv6: s.audioOverIPv6(), Onward: a.Anchor.IsValid(), Leaves: s.reserve()}
 	if s.IsPhone() {
 		allocation.Near = s.Path.Flow.Local.Addr()
 	}
 	s.Allocations, a.allocateAt = append(s.Allocations, allocation), s.Now.Add(askAgain)
+}
+
+func (s Side) reserve() Reserve {
+	const smallGroup = 8
+	legs := s.Call.Legs()
+	ahead := 0
+	for _, l := range legs {
+		if l == s.Leg || ahead == smallGroup {
+			break
+		}
+		if l.Calling() {
+			ahead++
+		}
+	}
+	switch {
+	case s.State == Up || s.Place.Emergency || !s.Ours && s.Call.Status().Emergency:
+		return NoReserve
+	case ahead == smallGroup:
+		return ForSmallGroups
+	case ahead > 0 || legs[0].Calling(): // Nobody waits in a call that the cluster has placed.
+		return ForCalls
+	}
+	return ForEmergencies
 }
 
 // countResumes follows everything else in a step that can change what the anchor does.
@@ -135,7 +158,7 @@ func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 	case err == nil:
 		a.Anchor, a.allocateAt = anchor, time.Time{}
 		s.Note(Learnt)
-	case s.State == Up || s.Call.Status().Answered:
+	case s.State == Up || s.Call.Status().Answered && s.reserve() < ForSmallGroups:
 		a.allocateAt = s.Now.Add(askAgain / 10)
 	case s.Ours:
 		s.Call.Failed(s.Leg, routing.Unavailable, false)

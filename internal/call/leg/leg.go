@@ -104,6 +104,8 @@ type Place struct {
 	// Succeeds, in a transfer's target, is when its transferor was last known to be there. The call lasted until then
 	// even if the target did not.
 	Succeeds time.Time `cbor:"50,keyasint,omitzero"`
+	// JoinedAt is when a transfer brought it from another call.
+	JoinedAt time.Time `cbor:"175,keyasint,omitzero" level:"3"`
 	// Refusal is the status of a first INVITE that failed, for that line.
 	Refusal int `cbor:"-"`
 	// Until is the end of the longest call that the tenant who pays for the leg may make.

@@ -139,8 +139,9 @@ func (s Presence) Inquire() (settled bool) {
 	lasting := s.datagrams() || s.IsPhone() && !s.Life.Severed // A carrier's BYE may take a connection of its own.
 	next := s.Life.Inquire(s.Now, liveness.Ways{
 		Anchor: s.View.Reachable(s.Audio.Anchor.Addr()), End: !s.Path.Searching(), Direct: lasting && !s.Path.Lost() && !s.Path.Guessed,
-		Absent: !s.datagrams() && s.Path.Lost(),
+		Absent: !s.datagrams() && s.Path.Lost(), Untold: s.NeedsBye,
 	})
+	s.NoteIf(next.Save, Witnessed)
 	if next.AskAnchor {
 		s.Reports = append(s.Reports, s.Audio.Anchor)
 	}

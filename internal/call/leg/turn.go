@@ -87,7 +87,19 @@ type Allocation struct {
 	IPv6 bool
 	// Onward says that the end has an anchor which still works.
 	Onward bool
+	Leaves Reserve
 }
+
+// Reserve is the percentage of its server's anchors that an allocation must leave free, for those that are needed more.
+type Reserve uint8
+
+// One call can ring hundreds of devices, each with an anchor.
+const (
+	NoReserve      Reserve = 0 // An emergency call, or an end that has answered.
+	ForEmergencies Reserve = 2 // Any other caller, and the first that is rung for it.
+	ForCalls       Reserve = 15
+	ForSmallGroups Reserve = 30
+)
 
 // Message is a packet for an end.
 type Message struct {

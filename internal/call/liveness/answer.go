@@ -125,6 +125,15 @@ func (w *Watch) Sent(at time.Time) {
 	if a := &w.Answer; a.unsent {
 		a.Given, a.unsent, w.Seen = txn.Latest(a.Given, at), false, txn.Latest(w.Seen, at)
 	}
+	if q := w.inquiry; q != nil && !q.untoldAt.IsZero() {
+		if at.Sub(q.untoldAt) > answerTrip { // The end stays in its dialog until it has our BYE.
+			raise(&w.GoneBy, at)
+		}
+		q.untoldAt = time.Time{}
+	}
+	if w.ringing.cancelUnsent {
+		w.CancelledAt, w.ringing.cancelUnsent = txn.Latest(w.CancelledAt, at), false
+	}
 	w.probes.sent(at)
 }
 

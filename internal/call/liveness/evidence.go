@@ -63,7 +63,9 @@ type Evidence struct {
 	requestedAt time.Time
 	// RangAt rises. A callee had not yet answered then. It is zero at an heir that was not told.
 	RangAt time.Time `level:"2"`
-	rung   bool      // It has given this owner a provisional response.
+	// CancelledAt is set from when a callee leaves its call until it is clear whether it had answered by then.
+	CancelledAt time.Time `level:"3"`
+	rung        bool      // It has given this owner a provisional response.
 
 	findings finding
 	ringing  ringing

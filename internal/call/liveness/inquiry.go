@@ -52,6 +52,8 @@ type inquiry struct {
 	parting parting
 	// cleared says that it may have accepted the BYE of an owner that was lost, and then sends none.
 	cleared bool
+	// untoldAt is the time of the last step, if our BYE had not left before that.
+	untoldAt time.Time
 
 	due     time.Time // When all waiting stops.
 	endDue  time.Time // When the stage ends.
@@ -158,6 +160,29 @@ func (w *Watch) awaitsCopy(now time.Time) bool {
 	return w.DrawsCopy()
 }
 
+// awaitsCrossingBye takes the 200 to our BYE for proof once the end's own would have come. An end accepts a BYE for a
+// dialog that it is ending itself (RFC 5407 §3.2.1), and some do so for any.
+func (w *Watch) awaitsCrossingBye(now time.Time, ways Ways) bool {
+	q, due, mayCome := w.inquiry, w.Back().Add(twoCopies), ways.Direct && !w.Rerouted
+	if w.Back().Sub(w.lost().at) < txn.T2 { // Its timer has not backed off yet.
+		due = w.Back().Add(byeCopies)
+	}
+	switch stop := w.lastStop(); {
+	case !w.Vouched || w.found(saidBye):
+	case w.GoneBy.Sub(w.Known()) < txn.T1:
+		w.prove(w.GoneBy)
+	case mayCome && now.Before(due):
+		q.byeDue = due
+		return true
+	case !stop.IsZero() && (!mayCome || due.Sub(stop) >= txn.Timeout): // It has either muted or gone.
+		w.findings |= pauses
+	default:
+		w.prove(w.GoneBy)
+	}
+	w.Vouched = false
+	return false
+}
+
 // awaitsBye puts a presumption to the test. An end that hung up in a fault still repeats its BYE after it, over UDP or on
 // a connection that has lasted. So one that knows no dialog and sends none had gone before, without a word.
 func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
@@ -204,8 +229,10 @@ func (w *Watch) Cleared() {
 	if q == nil || q.stage != clearing {
 		return
 	}
-	if w.Touch() == InTouch && !w.Rerouted || w.echo().Before(w.GoneBy) {
+	if w.Touch() == InTouch && !w.Rerouted {
 		w.prove(w.GoneBy)
+	} else {
+		w.Vouched = w.echo().Before(w.GoneBy)
 	}
 	q.part(accepted, gone)
 }
@@ -236,6 +263,7 @@ type Ways struct {
 	End    bool // The end has a connection, or needs none.
 	Direct bool // It needs none or has kept its own, and the way to it is known.
 	Absent bool // It has lost its connection, and answered on no other.
+	Untold bool // Our BYE leaves with this step at the earliest.
 }
 
 // Inquiry says what an open bill needs now.
@@ -245,6 +273,8 @@ type Inquiry struct {
 	AskEnd bool
 	// TestStack says that OPTIONS should be, although the dialog is over.
 	TestStack bool
+	// Save says that our BYE follows a proof which an heir could not get again.
+	Save bool
 	// Settled says that nothing more can be learnt, so that the Bill is final.
 	Settled bool
 }
@@ -253,8 +283,10 @@ type Inquiry struct {
 func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	q := w.inquiry
 	proved := w.GoneBy.Sub(w.shown()) < closeEnough
-	w.review(now, ways, proved)
-	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways)
+	if w.review(now, ways, proved); ways.Untold && !q.gone() {
+		q.untoldAt, next.Save = now, proved
+	}
+	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways)
 	mayDate := drawing && w.undated() && !w.audio.lastAt.IsZero() // Many ends send RTCP as they hang up.
 	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved || mayDate)
 	next.TestStack = !drawing && w.wantsTest(now) // A stack may keep the dialog until its BYE is answered.
@@ -286,6 +318,9 @@ func (w *Watch) review(now time.Time, ways Ways, proved bool) {
 		q.advance(clearing)
 	}
 	switch overdue := txn.Due(q.endDue, now); {
+	case proved && ways.Untold && ways.End && !q.gone() && !overdue: // The next step knows when that left.
+		q.advance(clearing)
+		q.endDue = cmp.Or(q.endDue, now.Add(txn.T1))
 	case proved, q.stage == denied && !inTouch:
 		q.advance(gone)
 	case overdue && q.stage < denied && !ways.End: // A phone may be slow to reconnect.

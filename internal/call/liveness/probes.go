@@ -246,5 +246,5 @@ func (w *Watch) Deadline() time.Time {
 	if q := w.inquiry; q != nil {
 		return txn.Earliest(q.due, q.endDue, q.askAt, q.testDue, q.copyDue, q.byeDue)
 	}
-	return txn.Earliest(w.probes.overdueAt, w.GoneAt())
+	return txn.Earliest(w.probes.overdueAt, w.GoneAt(), w.cancelDue())
 }

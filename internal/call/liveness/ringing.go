@@ -14,7 +14,8 @@ type ringing struct {
 	askedAt time.Time
 	asked   int // Since the last lapse.
 	// streamedAt rises. A provisional response came on a connection then, though it may have been of any age.
-	streamedAt time.Time
+	streamedAt   time.Time
+	cancelUnsent bool // Our CANCEL may be waiting for the store.
 }
 
 // RingCheckAt returns when a ringing callee is to be sent a copy of its INVITE, or zero for never.
@@ -39,4 +40,35 @@ func (e *Evidence) RingChecked(now time.Time) {
 // the response before it within a round trip. One that comes at once shows nothing: a new holder may have repeated it.
 func (r *ringing) flushed(o Outage, answer *Arrival) bool {
 	return answer.Stream && r.streamedAt.Sub(o.To) > strayTime && answer.At.Sub(r.streamedAt) > txn.T1
+}
+
+// MayHaveAnswered reports whether a 200 that a callee gave in a lapse may still be on its way to the call.
+func (e *Evidence) MayHaveAnswered(now time.Time) bool {
+	back := e.Back()
+	return back.After(e.RangAt) && now.Sub(back) < min(back.Sub(e.RangAt)+txn.T1, byeCopies)
+}
+
+// Cancel is Leave for a callee that is not known to have answered.
+func (w *Watch) Cancel(now time.Time) { w.CancelledAt, w.ringing.cancelUnsent = now, true }
+
+// Cancelled reports whether SettleCancel has yet to decide.
+func (w *Watch) Cancelled() bool { return !w.CancelledAt.IsZero() }
+
+// SettleCancel opens a bill after all if the callee may have answered well before our CANCEL left. Pending says that its
+// INVITE has no final response.
+func (w *Watch) SettleCancel(pending bool, now time.Time) {
+	if !w.Cancelled() || pending && now.Before(w.cancelDue()) {
+		return
+	}
+	if w.Answered() && w.CancelledAt.Sub(w.start().Earliest) > txn.T1 {
+		w.Leave(now)
+	}
+	w.CancelledAt, w.ringing.cancelUnsent = time.Time{}, false
+}
+
+func (w *Watch) cancelDue() time.Time {
+	if !w.Cancelled() {
+		return time.Time{}
+	}
+	return txn.Latest(w.CancelledAt, w.Back()).Add(byeCopies)
 }

@@ -10,13 +10,14 @@ import (
 // Stored is what a new owner gets of a Watch. Of each list of lapses it has the run that is still open, and of a BYE what
 // follows from it. It is the form that every build of format 2 reads and writes.
 type Stored struct {
-	Seen      time.Time `cbor:"1,keyasint,omitzero"`
-	Echoed    time.Time `cbor:"14,keyasint,omitzero"`
-	Crossed   time.Time `cbor:"31,keyasint,omitzero"`
-	Reinvited time.Time `cbor:"101,keyasint,omitzero" level:"2"`
-	RangAt    time.Time `cbor:"102,keyasint,omitzero" level:"2"`
-	ByeAt     time.Time `cbor:"103,keyasint,omitzero" level:"2"`
-	Answer    Answer    `cbor:"10,keyasint,omitzero"`
+	Seen        time.Time `cbor:"1,keyasint,omitzero"`
+	Echoed      time.Time `cbor:"14,keyasint,omitzero"`
+	Crossed     time.Time `cbor:"31,keyasint,omitzero"`
+	Reinvited   time.Time `cbor:"101,keyasint,omitzero" level:"2"`
+	RangAt      time.Time `cbor:"102,keyasint,omitzero" level:"2"`
+	ByeAt       time.Time `cbor:"103,keyasint,omitzero" level:"2"`
+	CancelledAt time.Time `cbor:"104,keyasint,omitzero" level:"3"`
+	Answer      Answer    `cbor:"10,keyasint,omitzero"`
 
 	Touch    Touch     `cbor:"2,keyasint,omitempty"`
 	LostAt   time.Time `cbor:"3,keyasint,omitzero"`
@@ -25,6 +26,7 @@ type Stored struct {
 	Missing  bool      `cbor:"6,keyasint,omitempty"`
 	Rerouted bool      `cbor:"9,keyasint,omitempty"`
 	Severed  bool      `cbor:"30,keyasint,omitempty"`
+	Vouched  bool      `cbor:"105,keyasint,omitempty" level:"3"`
 
 	Flowing     bool      `cbor:"7,keyasint,omitempty"`
 	FlowedUntil time.Time `cbor:"8,keyasint,omitzero"`
@@ -72,12 +74,12 @@ func (w *Watch) store() *Stored {
 	s := &Stored{
 		Seen: w.shown(), Echoed: w.echo(), Crossed: w.crossed, Answer: w.Answer,
 		Touch: w.Touch(), LostAt: lost.at, Presumed: lost.presumed && !w.found(wordless), Back: w.Back(), Missing: w.Missing(),
-		Rerouted: w.Rerouted, Severed: w.Severed,
+		Rerouted: w.Rerouted, Severed: w.Severed, Vouched: w.Vouched,
 		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.found(pauses),
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
 	if !w.Answered() {
-		s.RangAt = w.RangAt
+		s.RangAt, s.CancelledAt = w.RangAt, w.CancelledAt
 	}
 	if w.Reinvited.Sub(s.Seen) > closeEnough {
 		s.Reinvited = w.Reinvited
@@ -103,6 +105,7 @@ func (s *Stored) Watch() Watch {
 		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, RangAt: s.RangAt, Reinvited: s.Reinvited, echoed: s.Echoed, crossed: s.Crossed},
 		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
 	}
+	w.CancelledAt, w.Vouched = s.CancelledAt, s.Vouched
 	s.restoreSignal(&w.Evidence)
 	s.restoreAudio(&w.Evidence)
 	if q := s.Inquiry; q != nil {

@@ -13,6 +13,8 @@ type Watch struct {
 	Evidence
 	// Severed says that the end has lost or changed its flow since it last showed that it is in touch. A BYE may have died with that.
 	Severed bool
+	// Vouched says that it has accepted our BYE while out of touch, which is not yet taken for proof.
+	Vouched bool `level:"3"`
 
 	// ignoredSince is set while it leaves every probe unanswered: when that began, put later by each outage since.
 	ignoredSince time.Time

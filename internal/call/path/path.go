@@ -169,6 +169,9 @@ func (p *Path) Check(now time.Time) bool {
 	return true
 }
 
+// Suspect has the next Update give up a flow that is no longer registered, even if that is a connection.
+func (p *Path) Suspect() { p.search.checking = !p.Guessed }
+
 // Finding says what to do after a phone's registrations have been read.
 type Finding uint8
 

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/call/leg"
 	"stayline/internal/call/order"
 	"stayline/internal/call/queue"
 	"stayline/internal/cluster"
@@ -78,6 +79,8 @@ type ToHolder struct {
 	Remove   *netip.AddrPort `cbor:"8,keyasint,omitempty"`
 	Allocate *call.LegID     `cbor:"9,keyasint,omitempty"`
 	Ask      *netip.AddrPort `cbor:"20,keyasint,omitempty"`
+	// Leaves goes with Allocate.
+	Leaves leg.Reserve `cbor:"170,keyasint,omitempty" level:"3"`
 	// Flush asks only for an answer, which shows that the orders before it have been carried out.
 	Flush bool `cbor:"21,keyasint,omitempty"`
 	// Stay asks that a drain keep the address for that long, until an end on it has had its carrier's turn.

@@ -47,6 +47,18 @@ func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	return netip.AddrPort{}, media.ErrFull
 }
 
+// FreePercent returns how many of an address's anchors could still be allocated.
+func (r *Relay) FreePercent(ip netip.Addr) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := anchorsIn(r.config.Media)
+	free := 100 * max(0, all-r.busy[ip].count()) / all
+	if limited, is := r.engine.(interface{ FreePercent() int }); is {
+		return min(free, limited.FreePercent())
+	}
+	return free
+}
+
 // candidates yields some free anchors of the address's present share, and then all that are free or resting.
 func (r *Relay) candidates(ip netip.Addr) iter.Seq[netip.AddrPort] {
 	first, count := firstAnchor(r.config.Media), anchorsIn(r.config.Media)

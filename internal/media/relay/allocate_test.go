@@ -15,6 +15,9 @@ func TestEveryPortIsAllocatedOnceAndAFreedOneIsFound(t *testing.T) {
 			t.Fatalf("allocated %s after %d others", at, len(given))
 		}
 		given[at] = true
+		if free := x.FreePercent(x.ip); free > (200-len(given))/2 || len(given) > 150 && free != (200-len(given))/2 {
+			t.Fatalf("%d%% are free beside %d anchors", free, len(given))
+		}
 	}
 	if len(given) != 200 {
 		t.Fatalf("allocated %d anchors of 200", len(given))

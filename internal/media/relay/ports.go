@@ -24,6 +24,16 @@ func (b busyPorts) set(at netip.AddrPort, busy bool) {
 // has may be called on nil.
 func (p *evenPorts) has(port int) bool { return p != nil && p[port/2/64]>>(port/2%64)&1 != 0 }
 
+// count may be called on nil.
+func (p *evenPorts) count() (n int) {
+	if p != nil {
+		for _, word := range p {
+			n += bits.OnesCount64(word)
+		}
+	}
+	return n
+}
+
 // anyIdle reports whether idle would yield a port.
 func (b busyPorts) anyIdle(ip netip.Addr, first, end int) bool {
 	for range b.idle(ip, first, end) {

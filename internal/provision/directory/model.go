@@ -201,6 +201,8 @@ type Emergency struct {
 type Directory interface {
 	Tenant(name string) (Tenant, bool)
 	TenantByDomain(domain string) (Tenant, bool)
+	// IsShared reports whether there are several tenants.
+	IsShared() bool
 	// DeletedAt returns when a tenant of the name was last deleted, or zero. What came before is not a later tenant's.
 	DeletedAt(tenant string) time.Time
 	Phone(tenant, extension string) (Phone, bool)

@@ -77,3 +77,5 @@ func (w without) Trunks() []Trunk                            { return w.dir.Trun
 func (w without) Emergency(dialled string) (Emergency, bool) { return w.dir.Emergency(dialled) }
 func (w without) Music(name string) []int16                  { return w.dir.Music(name) }
 func (w without) SoundLength(name string) time.Duration      { return w.dir.SoundLength(name) }
+
+func (w without) IsShared() bool { return w.dir.IsShared() }

@@ -16,9 +16,18 @@ func (e *Edge) Begin(id ident.CallID, first call.Event) bool {
 	if e.Owner.Runs(id) {
 		return true
 	}
-	if e.Owner.Calls() >= e.MaxCalls || e.Owner.Stalled() || e.Draining() || e.Outages.Suspended() {
+	if e.isFullFor(tenantOf(first)) || e.Owner.Stalled() || e.Draining() || e.Outages.Suspended() {
 		return false
 	}
 	e.Owner.Place(id, first)
 	return true
+}
+
+func tenantOf(first call.Event) string {
+	if back, is := first.(call.CallingBack); is {
+		owner, _ := back.Hint.Ticket.Queue()
+		return owner.Name
+	}
+	placed, _ := first.(call.Placed)
+	return placed.Order.Tenant
 }

@@ -133,7 +133,7 @@ func (e *Edge) decide(request *sipgo.Request, invite peer.ToOwner, emergency boo
 	alone := !invite.SIP.Late && (placed == 0 || e.View.Live(placed))
 	passed = max(passed, invite.SIP.Passed)
 	e.Routes.Place(invite.Call, e.Self, passed)
-	full := e.Owner.Calls() >= e.MaxCalls && !emergency
+	full := !emergency && e.isFullFor(call.TenantOf(e.Directory(), *invite.SIP.Caller, request))
 	switch other := e.Plan.Any(invite.Call); {
 	case e.Owner.Stalled() && alone && !emergency: // Every server has the same store.
 		e.Owner.Refuse(invite.Call, invite.SIP)
@@ -144,6 +144,12 @@ func (e *Edge) decide(request *sipgo.Request, invite peer.ToOwner, emergency boo
 	default:
 		e.Owner.Start(invite.Call, request, invite.SIP, emergency)
 	}
+}
+
+// isFullFor keeps the last tenth of the server's room from a tenant that has over half, if there are others.
+func (e *Edge) isFullFor(tenant string) bool {
+	room := e.MaxCalls - e.Owner.Calls()
+	return room <= 0 || room <= e.MaxCalls/10 && e.Directory().IsShared() && e.Owner.CallsOf(tenant) > e.MaxCalls/2
 }
 
 // NoteView follows the addresses that have come or gone since the earlier view.

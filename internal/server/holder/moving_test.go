@@ -119,7 +119,7 @@ func TestOnlyAServerThatReachesItsPhonesWaitsForThoseThatRing(t *testing.T) {
 }
 
 // fullRelay has no socket left.
-type fullRelay struct{ media.Relay }
+type fullRelay struct{ Relay }
 
 func (fullRelay) Install(media.Spec) error { return media.ErrFull }
 

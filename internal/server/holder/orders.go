@@ -25,13 +25,20 @@ type Routes interface {
 	Learn(id ident.CallID, owner ident.Incarnation, epoch ident.Epoch)
 }
 
+// Relay has the anchors that Orders gives out.
+type Relay interface {
+	media.Relay
+	// FreePercent returns how many of an address's anchors could still be allocated.
+	FreePercent(ip netip.Addr) int
+}
+
 // OrdersConfig is what Orders needs.
 type OrdersConfig struct {
 	*part.Env
 	Addresses *Addresses
 	Mover     *Mover
 	Routes    Routes
-	Relay     media.Relay
+	Relay     Relay
 	SendSIP   func(sip.Packet)
 	// Tell sends an answer to a call's owner.
 	Tell func(owner ident.Incarnation, message peer.ToOwner)
@@ -151,7 +158,7 @@ func (o *Orders) obey(order peer.ToHolder) {
 			o.confirm(order, err)
 		}
 	case order.Allocate != nil:
-		anchor, err := o.allocate(order.IP)
+		anchor, err := o.allocate(order)
 		o.answer(order, anchor, err)
 	case order.Stay > 0:
 		o.Mover.stay(order.IP, order.Stay)
@@ -178,9 +185,12 @@ func (o *Orders) accepts(order peer.ToHolder) bool {
 	return true
 }
 
-func (o *Orders) allocate(near netip.Addr) (anchor netip.AddrPort, err error) {
+func (o *Orders) allocate(order peer.ToHolder) (anchor netip.AddrPort, err error) {
 	err = media.ErrFull
-	for _, ip := range o.Addresses.Usable(near) {
+	for _, ip := range o.Addresses.Usable(order.IP) {
+		if o.Relay.FreePercent(ip) < int(order.Leaves) {
+			continue
+		}
 		if anchor, err = o.Relay.Allocate(ip); err == nil {
 			break
 		}

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
+	"stayline/internal/call/leg"
 	"stayline/internal/call/path"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
@@ -145,7 +147,10 @@ func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
 	}
 	asked.cancel = o.Loop.After(answerTime, asked.again)
 	c.allocations = append(c.allocations, asked)
-	o.Orders.Submit(o.order(c, ip, peer.ToHolder{Allocate: &wanted.Leg, Ticket: ticket}))
+	if c.emergency && wanted.Leaves == leg.ForEmergencies || o.View.Level < level.Three && !o.Addresses.Holds(ip) {
+		wanted.Leaves = leg.NoReserve
+	}
+	o.Orders.Submit(o.order(c, ip, peer.ToHolder{Allocate: &wanted.Leg, Leaves: wanted.Leaves, Ticket: ticket}))
 }
 
 func (c *hosted) takeAllocation(ticket uint64) (allocation, bool) {

@@ -138,6 +138,16 @@ func (c *hosted) admitted() bool { return c.stored.Admitted() }
 // Calls returns the number of calls that the server runs.
 func (o *Owner) Calls() int { return len(o.calls) }
 
+// CallsOf returns the number of a tenant's among those that are saved.
+func (o *Owner) CallsOf(tenant string) (n int) {
+	for _, c := range o.calls {
+		if c.summary.Tenant == tenant {
+			n++
+		}
+	}
+	return n
+}
+
 // Runs reports whether this server runs the call.
 func (o *Owner) Runs(id ident.CallID) bool { return o.calls[id] != nil }
 

@@ -131,13 +131,18 @@ func (r *Router) Settled() bool {
 	return r.Now().Sub(r.soleAt) > r.Allow(r.Lease+fenceTime, fenceTrips) && !slices.ContainsFunc(r.kept, r.unanswered)
 }
 
-// unanswered reports whether a message is a request within a dialog, whose only copy is here, and which its owner may
-// not have. Over UDP the end would repeat it, but a BYE's first copy dates the hang-up.
+// unanswered reports whether a message is an answer or a request within a dialog, whose only copy is here, and which its owner
+// may not have. The end may repeat it, but only the first copy dates an answer or a hang-up.
 func (r *Router) unanswered(k kept) bool {
 	received := k.message.SIP
-	request, isRequest := received.Message.(*sipgo.Request)
-	return k.sole && isRequest && !request.IsAck() && received.Caller == nil && (received.Flow.Transport.Reliable() || request.Method == sipgo.BYE) &&
-		!r.Routes.heardSince(k.message.Call, k.at)
+	var matters bool
+	switch m := received.Message.(type) {
+	case *sipgo.Request:
+		matters = !m.IsAck() && received.Caller == nil && (received.Flow.Transport.Reliable() || m.Method == sipgo.BYE)
+	case *sipgo.Response:
+		matters = m.IsSuccess() && m.CSeq().MethodName == sipgo.INVITE
+	}
+	return k.sole && matters && !r.Routes.heardSince(k.message.Call, k.at)
 }
 
 // Detour must be called every DetourAfter. The link to an owner may be blocked, and this server may be replaced for

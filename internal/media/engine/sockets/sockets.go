@@ -107,6 +107,13 @@ func (e *Engine) Open(anchor netip.AddrPort) error {
 	return nil
 }
 
+// FreePercent returns how much of the limit on open files is left for anchors.
+func (e *Engine) FreePercent() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return 100 * (e.budget - e.count + len(e.control)) / e.budget
+}
+
 func (e *Engine) openControlPorts() {
 	for anchor := range e.pending {
 		e.awaitLull()

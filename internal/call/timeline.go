@@ -8,26 +8,26 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-// keptSpans bounds a silence's spans. Those in the middle of a call are the first to go, since no bill ends there.
+// keptSpans bounds a timeline's spans. Those in the middle of a call are the first to go, since no bill ends there.
 const keptSpans = 16
 
-// silence adds up the outages of an answered call's audio. Where the bill begins and ends is known only later, so the
-// outages are kept apart until then.
-type silence struct {
+// timeline adds up spans of a call, such as the outages of its audio. Where the bill begins and ends is known only later, so
+// they are kept apart until then.
+type timeline struct {
 	Total time.Duration `cbor:"1,keyasint,omitempty"`
 	Until time.Time     `cbor:"2,keyasint,omitzero"` // The end of the last.
 	// Spans are in order and do not touch. A stored call may have a Total without any.
 	Spans []liveness.Outage `cbor:"3,keyasint,omitempty"`
 }
 
-func (s *silence) spans() []liveness.Outage {
+func (s *timeline) spans() []liveness.Outage {
 	if len(s.Spans) == 0 && s.Total > 0 {
 		return []liveness.Outage{{From: s.Until.Add(-s.Total), To: s.Until}}
 	}
 	return s.Spans
 }
 
-func (s *silence) add(o liveness.Outage) {
+func (s *timeline) add(o liveness.Outage) {
 	if !o.To.After(o.From) {
 		return
 	}
@@ -47,7 +47,7 @@ func (s *silence) add(o liveness.Outage) {
 }
 
 // within leaves out what came before the call's answer or after its end, as when an end hung up in the silence.
-func (s *silence) within(answer, end time.Time) time.Duration {
+func (s *timeline) within(answer, end time.Time) time.Duration {
 	total := s.Total
 	for _, o := range s.spans() {
 		total -= o.To.Sub(o.From) - max(0, txn.Earliest(o.To, end).Sub(txn.Latest(o.From, answer)))

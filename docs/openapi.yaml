@@ -1697,12 +1697,18 @@ components:
     Reached:
       additionalProperties: false
       properties:
+        answered_at:
+          format: date-time
+          type: string
         answered_ms:
           format: int64
           type: integer
         at:
           format: date-time
           type: string
+        billable_ms:
+          format: int64
+          type: integer
         direction:
           type: string
         from:

@@ -272,6 +272,7 @@ type (
 	FindRinging struct{ Wanted lamps.Search }
 	// Ask is a script's question.
 	Ask struct {
+		Call   ident.CallID
 		Serial uint32
 		script.Question
 	}

@@ -48,3 +48,21 @@ func TestFaxThatCannotPassLeavesTheAudio(t *testing.T) {
 		})
 	}
 }
+
+func TestASecondFaxOfferReachesTheOtherPartyOnce(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier, machine := w.carrier("first"), w.phone("100")
+		a, b := w.connect(carrier, reception, machine)
+		carrier.Codecs, machine.Codecs = []string{calltest.Fax}, []string{pcmu, calltest.Fax}
+		a.Reinvite()
+		w.talks(a, b)
+		w.wait(time.Second)
+		carrier.User, machine.User = "slower", "agrees"
+		before := len(machine.Got)
+		a.Reinvite()
+		w.wait(time.Second)
+		expect(w, "the offer's attributes", strings.Contains(b.Server.Text, "T38VendorInfo:slower"), true)
+		expect(w, "the answer's attributes", strings.Contains(a.Server.Text, "T38VendorInfo:agrees"), true)
+		expect(w, "an INVITE and its ACK", len(machine.Got)-before, 2)
+	})
+}

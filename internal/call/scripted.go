@@ -59,6 +59,7 @@ func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *d
 		next.Restart()
 	}
 	s.Script, l.Session.RefusesChange = next, false
+	l.PresumeKeypad()
 }
 
 func (s *step) endScript() {

@@ -1,7 +1,10 @@
 package call
 
 import (
+	"cmp"
+	"strings"
 	"time"
+	"unicode"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -70,12 +73,15 @@ func signatureIn(req *sipgo.Request, trunk directory.Trunk) *signed {
 	if fields == "" {
 		return nil
 	}
-	from, asserted := sip.Address(req, "P-Asserted-Identity")
-	if !asserted {
-		from = req.From().Address
-	}
 	number := func(uri sipgo.Uri) string { return plainText(routing.FromTrunk(trunk, sip.User(uri))) }
-	return &signed{Fields: fields, From: number(from), To: number(req.To().Address)}
+	from := number(req.From().Address)
+	if uri, asserted := sip.Address(req, "P-Asserted-Identity"); asserted {
+		from = number(uri)
+	}
+	if !strings.ContainsFunc(from, unicode.IsDigit) { // A hidden caller's number may be in the token alone.
+		from = cmp.Or(plainText(shaken.Origin(identitiesIn(req))), from)
+	}
+	return &signed{Fields: fields, From: from, To: number(req.To().Address)}
 }
 
 // signature is our own for one leg. It is stored only as part of the INVITE, so an heir asks again.

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"strings"
 	"testing"
@@ -158,4 +159,17 @@ func TestTrunkChoosesWhereTheCalledNumberIs(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHiddenCallersForwardAssertsTheNumberInItsToken(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			f.Tenants[0].Numbers = append(f.Tenants[0].Numbers, directory.Number{Number: "+13125550209", Destination: outside})
+		})
+		part := func(text string) string { return base64.RawURLEncoding.EncodeToString([]byte(text)) + "." }
+		to, from := w.carrier("first"), w.carrier("second")
+		from.User, from.Headers = "anonymous", "Identity: "+part(`{"alg":"ES256"}`)+part(`{"orig":{"tn":"14155550123"}}`)+"c2ln\r\n"
+		from.Dial("+13125550209")
+		expect(w, "the signed number", strings.Contains(calltest.Header(w.rings(to).Invite, "P-Asserted-Identity"), "+14155550123"), true)
+	})
 }

@@ -30,7 +30,7 @@ func (s *step) tell(to ident.CallID, serial uint32, o order.Order) {
 // put passes a script's question to whoever answers it.
 func (p *scripted) put(s *step, q *script.Question) {
 	if q.Tell == nil {
-		s.out.Requests = append(s.out.Requests, Ask{Serial: p.Serial, Question: *q})
+		s.out.Requests = append(s.out.Requests, Ask{Call: s.Record.ID, Serial: p.Serial, Question: *q})
 		return
 	}
 	for _, to := range q.Tell.Calls {

@@ -12,6 +12,8 @@ type Codecs struct {
 	// Opus is that codec's payload type, and Keypad has those of RFC 4733's events. 0 is none.
 	Opus   uint8    `cbor:"2,keyasint,omitempty"`
 	Keypad [3]uint8 `cbor:"3,keyasint,omitzero"`
+	// KeypadKHz has the clock of each of those that does not have Play's.
+	KeypadKHz [3]uint8 `cbor:"4,keyasint,omitzero" level:"3"`
 }
 
 // Codec is one that the cluster can play and record.
@@ -28,7 +30,7 @@ const (
 // ClockRate is that of the codec's RTP timestamps.
 func (c Codec) ClockRate() uint32 {
 	if c == Opus {
-		return 48_000 // RFC 7587 // The payload types of G.7114.1.
+		return 48_000 // RFC 7587 §4.1.
 	}
 	return SampleRate
 }
@@ -49,14 +51,29 @@ func (c *Codecs) Add(payloadType uint8, format string) {
 		codec = PCMA
 	case name == "opus" && c.Opus == 0:
 		codec, c.Opus = Opus, payloadType
-	case name == "telephone-event":
-		if free := slices.Index(c.Keypad[:], 0); free >= 0 {
-			c.Keypad[free] = payloadType
-		}
 	}
 	if c.Play == NoCodec {
 		c.Play = codec
 	}
+}
+
+// AddKeypad takes each of a session's payload types for keys, after its other codecs, and keeps the first three.
+func (c *Codecs) AddKeypad(payloadType uint8, clockRate uint32) {
+	free := slices.Index(c.Keypad[:], 0)
+	if free < 0 || c.IsKeypad(payloadType) {
+		return
+	}
+	if c.Keypad[free] = payloadType; clockRate != c.Play.ClockRate() {
+		c.KeypadKHz[free] = uint8(clockRate / 1000)
+	}
+}
+
+// KeypadRate returns the clock rate of one of the payload types for keys.
+func (c *Codecs) KeypadRate(payloadType uint8) uint32 {
+	if i := slices.Index(c.Keypad[:], payloadType); i >= 0 && c.KeypadKHz[i] != 0 {
+		return uint32(c.KeypadKHz[i]) * 1000
+	}
+	return c.Play.ClockRate()
 }
 
 // Of returns the codec of a payload type that the end sends.

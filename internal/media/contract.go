@@ -67,7 +67,20 @@ type Spec struct {
 
 	// Fax says that the end sends and takes T.38 over UDPTL, in place of RTP.
 	Fax bool `cbor:"160,keyasint,omitempty" level:"2"`
+
+	Translated Translated `cbor:"210,keyasint,omitempty" level:"3"`
 }
+
+// Translated says which packets may be an end's although its signalling does not have their IP address. An end that signals over IPv6
+// and names a private IPv4 address for its audio does not show the address that its NAT gives that.
+type Translated uint8
+
+// The values are stored.
+const (
+	Untranslated Translated = iota
+	FromSamePort            // They come from the port in its SDP, which a stranger does not know.
+	FromAnyPort             // For an end that has a key, and for an emergency call, which must be heard above all.
+)
 
 // MaxAliases bounds a Spec's Aliases.
 const MaxAliases = 3

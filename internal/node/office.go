@@ -46,11 +46,11 @@ func (o office) FindRinging(wanted lamps.Search, done func(ident.CallID)) {
 	o.lampLoop.Post(func() { o.lamps.FindRinging(wanted, done) })
 }
 
-func (o office) Set(setting directory.Setting, done func(error)) {
+func (o office) Set(request string, setting directory.Setting, done func(error)) {
 	ctx, cancel := context.WithTimeout(o.ctx, settingTime)
 	go func() {
 		defer cancel()
-		_, err := o.node.provisioning.Apply(ctx, directory.Change{Settings: []directory.Setting{setting}}, provision.Options{})
+		_, err := o.node.provisioning.Apply(ctx, directory.Change{Settings: []directory.Setting{setting}}, provision.Options{Request: provision.RequestID(request)})
 		done(err)
 	}()
 }

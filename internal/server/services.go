@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
@@ -22,8 +23,8 @@ type Office interface {
 	FindRinging(wanted lamps.Search, done func(ident.CallID))
 	// Alert calls done once the tenant's webhook has taken it.
 	Alert(alert call.Alert, done func())
-	// Set changes the provisioning. Its error is directory.Problems if that does not allow it.
-	Set(setting directory.Setting, done func(error))
+	// Set changes the provisioning, once for all copies of a request. Its error is directory.Problems if that does not allow it.
+	Set(request string, setting directory.Setting, done func(error))
 	// Sign gives "" if the server has no key.
 	Sign(claims shaken.Claims, done func(identity string))
 	Verify(invite shaken.Invite, done func(shaken.Verdict))
@@ -61,18 +62,18 @@ func (s services) serve(request call.Request, answer func(call.Event)) {
 	case call.Tell:
 		s.route(peer.ToOwner{Call: r.To, Told: &r.Message})
 	case call.Ask:
-		s.ask(r.Question, func(reply script.Reply, err error) { answer(call.Replied{Serial: r.Serial, Reply: reply, Err: err}) })
+		s.ask(r, func(reply script.Reply, err error) { answer(call.Replied{Serial: r.Serial, Reply: reply, Err: err}) })
 	}
 }
 
-func (s services) ask(q script.Question, done func(script.Reply, error)) {
+func (s services) ask(q call.Ask, done func(script.Reply, error)) {
 	switch {
 	case q.Notes != nil:
 		s.store.Read(*q.Notes, func(page notes.Page, err error) { done(script.Reply{Page: page}, err) })
 	case q.Count != nil:
 		s.store.Count(*q.Count, func(n int, err error) { done(script.Reply{Count: n}, err) })
 	case q.Set != nil:
-		s.office.Set(*q.Set, func(err error) {
+		s.office.Set(fmt.Sprintf("call-%s-%d", q.Call, q.Serial), *q.Set, func(err error) {
 			if _, refused := errors.AsType[directory.Problems](err); refused {
 				done(script.Reply{Refused: true}, nil)
 				return

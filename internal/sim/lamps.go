@@ -47,7 +47,7 @@ func (in *incarnation) FindRinging(wanted lamps.Search, done func(ident.CallID))
 }
 
 // Set implements server.Office.
-func (in *incarnation) Set(setting directory.Setting, done func(error)) {
+func (in *incarnation) Set(_ string, setting directory.Setting, done func(error)) {
 	w := in.world
 	in.loop.later(w.delay(lateCommit), func() {
 		if in.node.cut() || !w.store.hasMajority() {

@@ -2,6 +2,7 @@ package sip
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -43,6 +44,15 @@ func TestACarrierIsAnsweredOnThePortInItsVia(t *testing.T) {
 	} {
 		if got := ByVia(requestWith(t, "Via: SIP/2.0/UDP "+sentBy), flow).Remote; got != netip.AddrPortFrom(flow.Remote.Addr(), port) {
 			t.Errorf("%s: %s", sentBy, got)
+		}
+	}
+}
+
+func TestAnIPv6SentByIsRepeatedAsItCame(t *testing.T) {
+	for _, sentBy := range []string{"[fe80::1%4]:5060", "[fe80::1%eth0]", "[2001:db8::1]:5070", "[::ffff:192.0.2.1]:5060"} {
+		got := string(AppendVias(nil, requestWith(t, "Via: SIP/2.0/UDP "+sentBy+";branch=z9hG4bK1"), Flow{Remote: netip.MustParseAddrPort("[2001:db8::1]:5060")}))
+		if !strings.HasPrefix(got, "Via: SIP/2.0/UDP "+sentBy+";") {
+			t.Errorf("%s: %q", sentBy, got)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package sip
 import (
 	"bytes"
 	"cmp"
+	"net/netip"
 	"strconv"
 	"strings"
 
@@ -72,12 +73,13 @@ func AppendValue(out []byte, header sipgo.Header) []byte {
 
 // appendSentBy appends a Via's value up to its parameters.
 func appendSentBy(out []byte, via *sipgo.ViaHeader) []byte {
-	if strings.Contains(via.Host, ":") {
-		bare := *via
-		bare.Params = nil
-		return append(out, bare.Value()...)
+	host := via.Host
+	if strings.Contains(host, ":") {
+		if _, err := netip.ParseAddr(host); err == nil {
+			host = "[" + host + "]"
+		}
 	}
-	return appendPort(Append(out, via.ProtocolName, "/", via.ProtocolVersion, "/", via.Transport, " ", via.Host), via.Port)
+	return appendPort(Append(out, via.ProtocolName, "/", via.ProtocolVersion, "/", via.Transport, " ", host), via.Port)
 }
 
 func appendAddress(out []byte, address *sipgo.ContactHeader) []byte {

@@ -1,11 +1,13 @@
 # A carrier that lists one number for keys at 16 and at 8 kHz gets a call without keys
 
-**Open.** Rank 3. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested what users of other phone systems have reported and had written none of it.
 
-**How it showed:** the phone is offered 101 twice, both times at 16 kHz. So neither party's answer has any keys.
+**How it showed.** the phone is offered 101 twice, both times at 16 kHz. So neither party's answer has any keys.
 
-**Cause, as read in the code:** internal/sip/sdp/parse.go, parseCodecs keeps both copies of the number, and gives each its first rtpmap.
+**Cause.** internal/sip/sdp/parse.go, parseCodecs keeps both copies of the number, and gives each its first rtpmap.
 
-**Test.** [The script](../../test/repro/field-keypad-listed-twice-loses-keys) has the steps, and is expected to fail.
+**Fix.** A number counts once. Of several names for it, the one with the rate of the first codec holds.
+
+**Test.** `TestANumberThatIsListedTwiceHasTheRateOfTheSpeech`. [The script](../../test/repro/field-keypad-listed-twice-loses-keys) has the steps.

@@ -1,11 +1,13 @@
 # Responses spoil a Via whose IPv6 address has a zone, by leaving its brackets out
 
-**Open.** Rank 3. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested what users of other phone systems have reported and had written none of it.
 
-**How it showed:** the request is accepted, but the 401 and the 200 have `fe80::1%4:PORT`. A phone drops a response with a sent-by that is not its own (§18.1.2). This script's phone looks only at the branch.
+**How it showed.** the request is accepted, but the 401 and the 200 have `fe80::1%4:PORT`. A phone drops a response with a sent-by that is not its own (§18.1.2). This script's phone looks only at the branch.
 
-**Cause, as read in the code:** internal/sip/write.go, appendSentBy leaves the brackets to sipgo, which adds them only to some IPv6 addresses.
+**Cause.** internal/sip/write.go, appendSentBy leaves the brackets to sipgo, which adds them only to some IPv6 addresses.
 
-**Test.** [The script](../../test/repro/field-via-loses-ipv6-brackets) has the steps, and is expected to fail.
+**Fix.** Every IPv6 address gets its brackets. A first version bracketed any host with a colon, which the comparison with sipgo's writer refused for a malformed one.
+
+**Test.** `TestAnIPv6SentByIsRepeatedAsItCame`. [The script](../../test/repro/field-via-loses-ipv6-brackets) has the steps.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"stayline/internal/base/inet"
+	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/sdp"
 )
@@ -16,6 +17,17 @@ func (s Side) audioOverIPv6() bool {
 		return asked.Is6()
 	}
 	return s.Path.Flow.Local.Addr().Is6()
+}
+
+// Translated says from where the end's audio may come, beside the addresses in its signalling.
+func (l *Leg) Translated(emergency func() bool) media.Translated {
+	switch asked := l.Session.Remote.RTP.Addr(); {
+	case !l.Path.Flow.Remote.Addr().Is6() || !l.Audio.Anchor.Addr().Is4() || !inet.BehindNAT(asked):
+		return media.Untranslated
+	case emergency() || l.Session.Key != "":
+		return media.FromAnyPort
+	}
+	return media.FromSamePort
 }
 
 // named returns what must be looked up before audio can be sent. An address that the anchor cannot reach counts as such a name.

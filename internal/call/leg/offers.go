@@ -75,6 +75,9 @@ func (s offers) exchanged(before *session.Session) {
 
 func (s offers) answerTo(offer sdp.Description) (sdp.Description, bool) {
 	far := s.far()
+	if offer.Codecs.OtherFax(s.Session.Remote.Codecs) && offer.Codecs.OtherFax(far.Session.Local.Codecs) {
+		return sdp.Description{}, false
+	}
 	return s.Session.Answer(s.site(), offer, far.wish(offer))
 }
 

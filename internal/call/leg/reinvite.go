@@ -39,6 +39,8 @@ func (s offers) wanted() sdp.Codecs {
 		return nil
 	case far.waits():
 		return far.Offered
+	case !far.Session.Leads && far.Session.Wants().OtherFax(s.Session.Local.Codecs):
+		return s.Session.Local.Codecs // Only an offer's attributes are passed on, or each answer could cause another.
 	default:
 		return far.Session.Wants()
 	}

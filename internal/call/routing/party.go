@@ -85,6 +85,8 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 		return Identity{Withheld: true, Asserted: billable(dir, party, target)}
 	case party.Alias != "":
 		return Identity{Number: party.Alias, Withheld: party.Withheld, Asserted: cmp.Or(billable(dir, party, target), party.Alias)}
+	case party.Feature && !inside && target.Tenant == party.Tenant && owns(dir, party.Tenant, party.Number):
+		return Identity{party.Number, party.ShownName(), party.Withheld, party.Number}
 	case party.Extension == "":
 		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(billable(dir, party, target), party.Number)}
 	case inside:
@@ -108,10 +110,15 @@ func billable(dir directory.Directory, party Party, target Target) string {
 	if number := cmp.Or(target.Number, payer.CallerID, transferor.CallerID); number != "" || target.Kind != Trunks {
 		return number
 	}
-	if owner, _, ours := dir.Number(party.Number); ours && owner == target.Tenant {
+	if owns(dir, target.Tenant, party.Number) {
 		return party.Number
 	}
 	return dir.Callback(target.Tenant, "")
+}
+
+func owns(dir directory.Directory, tenant, number string) bool {
+	owner, _, ours := dir.Number(number)
+	return ours && owner == tenant
 }
 
 // PublicNumber returns the caller ID that an extension shows a target: its own, else its tenant's, else the extension if that is

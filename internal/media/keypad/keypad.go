@@ -13,7 +13,7 @@ import (
 
 const (
 	// keys are in the order of their events' codes (RFC 4733 §3.2).
-	keys = "0123456789*#ABCD"
+	keys, otherEvent = "0123456789*#ABCD", '-'
 	// hidingLoss is the fewest packets of a press, whose end is sent three times (RFC 4733 §2.5.1.4).
 	hidingLoss = 3
 	// hidingTime is the shortest silence after a takeover in which a press may have gone to the last holder.
@@ -34,6 +34,7 @@ type Listener struct {
 
 	streams [2]stream // Newest first. Some ends send events under an SSRC of their own.
 	recent  [4]event  // Newest first.
+	line    line
 }
 
 type stream struct {
@@ -83,21 +84,23 @@ func (l *Listener) Keyed() *media.Keyed {
 // Hear takes each of the end's packets, and reports whether there is more for Keyed.
 func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
 	before, ahead := l.count, l.advance(p)
-	hidden := ahead > hidingLoss || l.awaits && now-l.opened > hidingTime && !p.Marked()
-	l.awaits = false
-	e, isPress := parse(p)
-	isPress = isPress && isEvent
+	e, isPress := parseEvent(p)
+	isPress = isPress && isEvent && e.Key != otherEvent
 	known := slices.IndexFunc(l.recent[:], func(r event) bool { return isPress && r.includes(e) })
+	lost := ahead > hidingLoss
+	if isPress && known < 0 && e.marked {
+		lost = l.line.lostBeforePress(lost)
+	}
+	l.line.hear(p, isPress, ahead, now)
+	hidden := lost || l.awaits && now-l.opened > hidingTime && !p.Marked()
+	l.awaits = false
 	if hidden && (known != 0 || l.recent[0].ended) {
 		l.gap()
 	}
 	switch last := &l.recent[0]; {
 	case !isPress:
 	case known >= 0:
-		if r := &l.recent[known]; int16(e.sequence-r.sequence) > 0 {
-			e.Press, e.ended = r.Press, e.ended || r.ended
-			*r = e
-		}
+		l.recent[known].extend(e)
 	case ahead <= 0 && last.Key != 0 && last.SSRC == e.SSRC && int16(e.sequence-last.sequence) < 0:
 		l.gap() // A later press has overtaken all of it.
 	default:
@@ -105,6 +108,15 @@ func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
 		copy(l.recent[1:], l.recent[:])
 		*last = e
 		l.add(e.Press)
+	}
+	return l.count != before
+}
+
+// Listen is Hear for the passing of time. It finds a loss that no packet has yet ended.
+func (l *Listener) Listen(now time.Duration) bool {
+	before := l.count
+	if l.line.breaksOff(now) {
+		l.gap()
 	}
 	return l.count != before
 }
@@ -125,15 +137,27 @@ func (l *Listener) advance(p packet.RTP) int16 {
 	return ahead
 }
 
-func parse(p packet.RTP) (e event, isPress bool) {
-	payload := p.Payload()
-	if len(payload) < 4 || int(payload[0]) >= len(keys) {
+// parseEvent gives an event that is no key, such as a hook flash, the Key otherEvent.
+func parseEvent(p packet.RTP) (e event, ok bool) {
+	payload, key := p.Payload(), byte(otherEvent)
+	if len(payload) < 4 {
 		return e, false
 	}
+	if int(payload[0]) < len(keys) {
+		key = keys[payload[0]]
+	}
 	return event{
-		Press: media.Press{Key: keys[payload[0]], SSRC: p.SSRC(), Timestamp: p.Timestamp()}, timestamp: p.Timestamp(),
+		Press: media.Press{Key: key, SSRC: p.SSRC(), Timestamp: p.Timestamp()}, timestamp: p.Timestamp(),
 		sequence: p.Sequence(), duration: binary.BigEndian.Uint16(payload[2:]), marked: p.Marked(), ended: payload[1]&0x80 != 0,
 	}, true
+}
+
+// extend takes a further packet of this press.
+func (r *event) extend(e event) {
+	if int16(e.sequence-r.sequence) > 0 {
+		e.Press, e.ended = r.Press, e.ended || r.ended
+		*r = e
+	}
 }
 
 // includes reports whether a packet is of this press. Some ends cut segments short, and some advance the timestamp in each packet.

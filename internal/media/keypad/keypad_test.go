@@ -216,3 +216,58 @@ func TestAListenerThatGetsTheCallBackRepeatsNoDigit(t *testing.T) {
 		t.Errorf("%q", c.typed)
 	}
 }
+
+func TestAnEndThatSkipsNumbersBeforeEveryPressIsBelievedFromTheThird(t *testing.T) {
+	p := &phone{step: 160}
+	p.talk(2)
+	for _, key := range []byte("12345") {
+		p.sequence += 15
+		p.press(key, 4)
+	}
+	p.sequence += 15
+	p.talk(2)
+	if got := typed(p.packets); got != "?1?2345?" {
+		t.Errorf("%q", got)
+	}
+}
+
+func TestAudioThatBreaksOffInAnEntryLeavesAGapAtOnce(t *testing.T) {
+	for want, suppressesSilence := range map[string]bool{"4?": false, "4": true} {
+		p, c := &phone{step: 160}, caller{keys: media.Keys{On: true}}
+		if p.talk(50); suppressesSilence {
+			p.send(comfortNoise, false, p.timestamp, []byte{1})
+		}
+		p.press('4', 4)
+		p.talk(5)
+		l := New(1, c.keys, false, 0)
+		c.listen(l, p.packets)
+		for _, quiet := range []time.Duration{frame, time.Second, 2 * time.Second} {
+			l.Listen(time.Duration(len(p.packets))*frame + quiet)
+			c.typed += c.keys.Take(l.Keyed())
+			l.Follow(c.keys)
+		}
+		if c.typed != want {
+			t.Errorf("%q, not %q", c.typed, want)
+		}
+	}
+}
+
+func TestAFollowerBeginsEachPressOnceAndKnowsItsLength(t *testing.T) {
+	p := &phone{step: 960}
+	p.press('1', 200)
+	p.press('1', 5)
+	var f Follower
+	var lengths []uint32
+	for _, sent := range append(p.packets, p.packets[202]) {
+		ticks, begins, current := f.Follow(sent)
+		if begins {
+			lengths = append(lengths, 0)
+		}
+		if current {
+			lengths[len(lengths)-1] = ticks / p.step
+		}
+	}
+	if !slices.Equal(lengths, []uint32{200, 5}) {
+		t.Error(lengths)
+	}
+}

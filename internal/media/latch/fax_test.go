@@ -1,23 +1,64 @@
 package latch
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"testing"
 	"time"
 
 	"stayline/internal/media"
+	"stayline/internal/media/packet"
 )
 
-func TestFaxBehindNATKeepsItsSourceThroughSilence(t *testing.T) {
-	office := netip.MustParseAddr("198.51.100.1")
-	audio, fax, neighbour := netip.AddrPortFrom(office, 1000), netip.AddrPortFrom(office, 2000), netip.AddrPortFrom(office, 3000)
+var (
+	faxOffice                         = netip.MustParseAddr("198.51.100.1")
+	audioPort, faxPort, neighbourPort = netip.AddrPortFrom(faxOffice, 1000), netip.AddrPortFrom(faxOffice, 2000), netip.AddrPortFrom(faxOffice, 3000)
+	lastAudio                         = packet.NewRTP(nil, 0, false, 1, 1, 0)
+)
+
+func faxingAt(port uint16) *Latch {
 	var l Latch
-	l.Expect(&media.Spec{SignalIP: office, Remote: netip.MustParseAddrPort("192.0.2.9:4000")})
-	l.latch(audio, stream{})
-	l.Expect(&media.Spec{SignalIP: office, Remote: netip.MustParseAddrPort("192.0.2.9:4100"), Fax: true})
-	for i, from := range []netip.AddrPort{netip.MustParseAddrPort("203.0.113.1:2000"), audio, fax, neighbour, fax} {
-		if l.AdmitFax(from, time.Duration(i)*time.Minute) != (from == fax) {
+	l.Expect(&media.Spec{SignalIP: faxOffice, Remote: netip.MustParseAddrPort("192.0.2.9:4000")})
+	l.latch(audioPort, stream{}.after(lastAudio))
+	l.Expect(&media.Spec{SignalIP: faxOffice, Remote: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.9"), port), Fax: true})
+	return &l
+}
+
+func training(sequence int) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(sequence)), make([]byte, 40)...)
+}
+
+func (l *Latch) passes(from netip.AddrPort, data []byte, now time.Duration) bool {
+	return !l.IsLeftOver(from, data) && l.AdmitFax(from, data, now)
+}
+
+func TestFaxBehindNATKeepsItsSourceThroughSilence(t *testing.T) {
+	l := faxingAt(4100)
+	if l.passes(audioPort, lastAudio, 0) {
+		t.Error("the last audio passes")
+	}
+	for range 3 {
+		l.passes(audioPort, make([]byte, 4), 0) // A keep-alive.
+	}
+	for i, from := range []netip.AddrPort{netip.MustParseAddrPort("203.0.113.1:2000"), faxPort, audioPort, neighbourPort, faxPort} {
+		if l.passes(from, training(i), time.Duration(i)*time.Minute) != (from == faxPort) {
 			t.Errorf("packet %d, from %s", i, from)
+		}
+	}
+}
+
+func TestEveryPacketOfALongFaxPassesFromAnyPort(t *testing.T) {
+	for _, named := range []uint16{4000, 4100} {
+		for _, from := range []netip.AddrPort{audioPort, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.9"), named)} {
+			l := faxingAt(named)
+			for sequence := range 70_000 {
+				if !l.passes(from, training(sequence), time.Duration(sequence)*20*time.Millisecond) {
+					t.Fatalf("port %d is named: packet %d from %s is dropped", named, sequence, from)
+				}
+			}
+			if l.passes(neighbourPort, training(0), time.Hour) {
+				t.Errorf("a neighbour displaces %s", from)
+			}
 		}
 	}
 }

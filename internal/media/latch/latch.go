@@ -1,7 +1,7 @@
 // Package latch decides which packets at an anchor are its end's, and so where the end's audio goes
 // (RFC 4961, RFC 7362).
 //
-// Only the IP addresses of the end's signalling and SDP are considered. Since a whole office may share
+// Only the IP addresses of the end's signalling and SDP are considered, unless it is media.Translated. Since a whole office may share
 // one, a phone does not lose its place by pausing, and after a second gives way only to a source that goes on with its
 // RTP stream or holds its SRTP key. A carrier has no neighbours, so a new stream may also follow one that has stopped.
 package latch
@@ -13,6 +13,7 @@ import (
 	"time"
 	"unsafe"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
@@ -50,6 +51,8 @@ type Latch struct {
 	// ousted was the source before this one.
 	displaced, outgoing, ousted    netip.AddrPort
 	shunned                        Speakers
+	fax                            faxStream
+	translated                     media.Translated
 	vetting                        vetting
 	signal                         netip.Addr
 	aliases                        [media.MaxAliases]netip.Addr
@@ -89,10 +92,11 @@ func (l *Latch) Expect(spec *media.Spec) {
 	}
 	moved := l.remote.IsValid() && spec.Remote != l.remote
 	l.signal, l.aliases, l.remote, l.remoteRTCP, l.carrier = spec.SignalIP, spec.Aliases, spec.Remote, spec.RemoteRTCP, spec.Carrier
+	l.translated = spec.Translated
 	if moved || !l.fitsSignalling(l.source) {
 		l.vetting.challengers = [len(l.vetting.challengers)]challenger{}
 		*l = Latch{
-			outgoing: cmp.Or(l.source, l.outgoing), shunned: l.shunned, vetting: l.vetting,
+			outgoing: cmp.Or(l.source, l.outgoing), shunned: l.shunned, vetting: l.vetting, translated: l.translated,
 			signal: l.signal, aliases: l.aliases, remote: l.remote, remoteRTCP: l.remoteRTCP, carrier: l.carrier,
 		}
 	}
@@ -144,8 +148,13 @@ func (l *Latch) Considers(from netip.AddrPort) bool {
 }
 
 func (l *Latch) fitsSignalling(from netip.AddrPort) bool {
-	ip := from.Addr()
-	return from.Port() != 0 && (ip == l.signal || ip == l.remote.Addr() || ip == l.remoteRTCP.Addr() || slices.Contains(l.aliases[:], ip))
+	return from.Port() != 0 && (l.names(from.Addr()) || l.translated == media.FromAnyPort ||
+		l.translated == media.FromSamePort && (from.Port() == l.remote.Port() || from.Port() == l.remoteRTCP.Port()))
+}
+
+// names reports whether the end's signalling has the address.
+func (l *Latch) names(ip netip.Addr) bool {
+	return ip == l.signal || ip == l.remote.Addr() || ip == l.remoteRTCP.Addr() || slices.Contains(l.aliases[:], ip)
 }
 
 // fit ranks a source by its likeness to the SDP. Many NATs keep the port.
@@ -212,7 +221,11 @@ func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Du
 // yieldsTo is the rule for a source that has neither the key nor the end's stream.
 func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 	better, silent := l.fit(c.from)-l.fit(l.source), now-l.heard >= yieldTime
-	switch {
+	switch named := l.names(c.from.Addr()); {
+	case l.source.IsValid() && named != l.names(l.source.Addr()) && l.translated != media.Untranslated:
+		return named
+	case !named && !c.stream.steady():
+		return false
 	case !l.source.IsValid():
 		return c.stream.steady() || !l.vetting.wary || c.from == l.remote
 	case better > 0 && (l.carrier || l.source == l.outgoing):
@@ -305,12 +318,8 @@ func plausible(asked, signal netip.Addr) bool {
 		return true
 	case asked.IsLoopback() || signal.IsLoopback():
 		return asked.IsLoopback() && signal.IsLoopback()
-	case private(asked):
-		return private(signal)
+	case inet.BehindNAT(asked):
+		return inet.BehindNAT(signal)
 	}
 	return asked.IsGlobalUnicast() && (asked.Is6() || asked.As4()[0] != 0)
 }
-
-var carrierNAT = netip.MustParsePrefix("100.64.0.0/10") // RFC 6598
-
-func private(ip netip.Addr) bool { return ip.IsPrivate() || carrierNAT.Contains(ip) }

@@ -78,7 +78,7 @@ func (p *Player) Carry(buffer []byte, frame int64, codecs *media.Codecs, payload
 	return append(p.header(buffer, frame, media.TypePCMU, rate), payload...)
 }
 
-// Key writes the header of a packet of the key that was pressed at a frame (RFC 4733 func (p *Player) header2.5.1.2).
+// Key writes the header of a packet of the key that was pressed at a frame (RFC 4733 §2.5.1.2).
 func (p *Player) Key(buffer []byte, frame int64, codecs *media.Codecs, first bool) packet.RTP {
 	p.begins = first
 	return p.header(buffer, frame, codecs.Keypad[0], codecs.Play.ClockRate())

@@ -1,9 +1,12 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"time"
 
+	"stayline/internal/media/keypad"
 	"stayline/internal/media/packet"
 )
 
@@ -12,8 +15,10 @@ const eventSize = 4
 
 // press is the last key that came from the peer of an end whose audio is converted.
 type press struct {
-	timestamp uint32
-	frame     int64
+	keypad.Follower
+	frame int64
+	// inherited says that the last holder has passed on its start. From this one's stream it would count again.
+	inherited bool
 }
 
 // deliverBesideMix is deliver for an end with a seat. It reports false if the packet is left to deliver.
@@ -23,7 +28,8 @@ func (a *anchor) deliverBesideMix(data []byte, w *worker) (ready, taken bool) {
 	case packet.Classify(data) != packet.IsRTP || a.orders.deaf:
 		return false, mix.Converts()
 	case mix.Converts() && mix.Peer.IsKeypad(p.PayloadType()):
-		return a.convertKey(p, w), true
+		key := a.convertedKey(p, w)
+		return key != nil && a.prepare(key, fromMusic, w), true
 	case !mix.Converts() && (!a.mixedWithin(unmixedAfter, w.now) || a.spec.Codecs.IsKeypad(p.PayloadType())):
 		return false, false
 	case a.conversation != nil && a.mayHearWhispers():
@@ -32,20 +38,23 @@ func (a *anchor) deliverBesideMix(data []byte, w *worker) (ready, taken bool) {
 	return false, true
 }
 
-// convertKey puts a packet of the peer's key into the stream that the end gets from the mixer.
-func (a *anchor) convertKey(p packet.RTP, w *worker) bool {
+// convertedKey returns a packet of the peer's key for the stream that the end gets from the mixer, or nil.
+func (a *anchor) convertedKey(p packet.RTP, w *worker) packet.RTP {
 	s, own := a.seat, &a.spec.Codecs
 	if len(p.Payload()) < eventSize || own.Keypad[0] == 0 || a.player == nil {
-		return false
+		return nil
 	}
 	event := [eventSize]byte(p.Payload()) // The packet may be in the buffer that is about to be written.
-	begins := s.press.frame == 0 || p.Timestamp() != s.press.timestamp
-	if late := s.press.timestamp - p.Timestamp(); begins && s.press.frame != 0 && late < a.spec.Mix.Peer.Play.ClockRate() {
-		return false // It would count as a further press of the key before.
-	} else if begins {
-		s.press = press{p.Timestamp(), max(s.played, s.press.frame) + 1}
+	ticks, begins, current := s.press.Follow(p)
+	held := time.Duration(ticks) * time.Second / time.Duration(a.spec.Mix.Peer.KeypadRate(p.PayloadType()))
+	if begins {
+		s.press.inherited = s.press.frame == 0 && !a.allocated && !p.Marked() && w.now-held < cmp.Or(s.since, w.now)
+		s.press.frame = max(s.played, s.press.frame) + 1
 	}
-	duration := uint32(binary.BigEndian.Uint16(event[2:])) * own.Play.ClockRate() / a.spec.Mix.Peer.Play.ClockRate()
+	if !current || s.press.inherited {
+		return nil
+	}
+	duration := held * time.Duration(own.KeypadRate(own.Keypad[0])) / time.Second
 	out := append(a.player.Key(w.plain[:], s.press.frame, own, begins), event[0], event[1])
-	return a.prepare(binary.BigEndian.AppendUint16(out, uint16(min(duration, math.MaxUint16))), fromMusic, w)
+	return binary.BigEndian.AppendUint16(out, uint16(min(duration, math.MaxUint16)))
 }

@@ -51,3 +51,21 @@ func TestSpeechAndKeysPassBetweenOpusAndG711(t *testing.T) {
 		t.Errorf("the key came as %x", key)
 	}
 }
+
+func TestAConvertedKeyKeepsItsLengthAndIsNotBegunAgainByAnHeir(t *testing.T) {
+	for _, c := range []struct {
+		allocated, marked bool
+		since             time.Duration
+		passes            bool
+	}{{true, false, 0, true}, {false, true, 0, true}, {false, false, time.Second, true}, {false, false, 1950 * time.Millisecond, false}} {
+		a, w := &anchor{}, &worker{}
+		a.seat, a.player, a.allocated, w.now = &seat{since: c.since}, &music.Player{}, c.allocated, 2*time.Second
+		a.spec.Codecs = media.Codecs{Play: media.PCMU, Keypad: [3]uint8{keypadType}}
+		a.spec.Mix.Peer = media.Codecs{Play: media.Opus, Opus: 111}
+		a.spec.Mix.Peer.AddKeypad(110, 8000)
+		out := a.convertedKey(append(packet.NewRTP(nil, 110, c.marked, 1, 1, 1), keypad.Event('7', 800, true)...), w)
+		if c.passes != (out != nil) || c.passes && !bytes.Equal(out.Payload(), keypad.Event('7', 800, true)) {
+			t.Errorf("%+v: %x", c, out)
+		}
+	}
+}

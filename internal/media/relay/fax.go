@@ -17,11 +17,11 @@ func (a *anchor) kindOf(data []byte) packet.Kind {
 }
 
 func (a *anchor) acceptFax(from netip.AddrPort, data []byte, w *worker) []byte {
-	source, ssrc := a.latch.Source()
+	source, _ := a.latch.Source()
 	switch {
-	case packet.Classify(data) == packet.IsRTP && packet.RTP(data).SSRC() == ssrc: // The last of its audio.
+	case a.latch.IsLeftOver(from, data):
 		return nil
-	case !a.latch.AdmitFax(from, w.now):
+	case !a.latch.AdmitFax(from, data, w.now):
 		strangers.Inc()
 		return nil
 	case from != source:

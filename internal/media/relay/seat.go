@@ -27,6 +27,7 @@ type seat struct {
 	mixer  netip.Addr
 	routes *routes
 
+	since           time.Duration // When it had its first frame.
 	sentAt, mixedAt time.Duration
 	allowance       allowance
 	// Frames are counted as the anchor's own sounds count them. Offset is added to the mixer's count.
@@ -81,7 +82,7 @@ func (a *anchor) tellMixer(f mixer.Frame, w *worker) {
 // keepSeat is called for each frame of the anchor's own sounds. It reports false if the mixer's sound has filled that one.
 func (a *anchor) keepSeat(frame int64, w *worker) (free bool) {
 	s, every := a.seat, mixer.KeepEvery
-	if w.now-w.routes.made < eagerTime {
+	if s.since = cmp.Or(s.since, w.now); w.now-w.routes.made < eagerTime {
 		every = music.FrameTime / 2
 	}
 	if s.tick = frame; a.spec.Mix.Hears != 0 && w.now-s.sentAt >= every {

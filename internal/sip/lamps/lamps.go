@@ -125,6 +125,7 @@ func (s *Service) SetView(view *cluster.View) {
 		}
 	}
 	s.env.view = view
+	s.searches.followView()
 	s.publisher.setView(view)
 	s.board.setView(view)
 	s.errands.setView(before)
@@ -145,7 +146,9 @@ func (s *Service) Seated(binding registrar.Binding) {
 func (s *Service) Show(call Call) { s.publisher.show(call) }
 
 // FindRinging calls done with the one of the wanted calls that has rung longest, or with "".
-func (s *Service) FindRinging(wanted Search, done func(ident.CallID)) { s.searches.start(wanted, done) }
+func (s *Service) FindRinging(wanted Search, done func(ident.CallID)) {
+	s.searches.start(wanted, s.searches.env.Loop.Now(), done)
+}
 
 // Takes reports whether a message is for Receive.
 func Takes(message sipgo.Message) bool {

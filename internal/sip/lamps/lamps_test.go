@@ -427,3 +427,19 @@ func TestANamesakeNeitherSeesNorFindsAFormerTenantsCall(t *testing.T) {
 	w.Advance(soon)
 	w.want("the lamps and the call found", fmt.Sprintln(first.shown, second.shown, found), "terminated early own\n")
 }
+
+func TestSearchWaitsForTheCallsOfAFencedServerButNotForEver(t *testing.T) {
+	for want, claimed := range map[ident.CallID]bool{"early": true, "late": false} {
+		w := newWorld(t, 1)
+		w.services[1].Show(ringing("late", "101", 2))
+		w.beginMove(2, 1, true)
+		got := ident.CallID("no answer")
+		w.services[3].FindRinging(Search{Phone: Phone{Tenant: "acme"}}, func(id ident.CallID) { got = id })
+		if w.Advance(time.Second); claimed {
+			w.services[1].Show(ringing("early", "102", 1))
+			w.remove(2)
+		}
+		w.Advance(takeoverTime)
+		w.want("the call", got, want)
+	}
+}

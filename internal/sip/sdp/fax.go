@@ -16,6 +16,11 @@ func (c Codec) fax() bool { return c.Type == faxType }
 // Fax reports whether the codecs stand for T.38.
 func (list Codecs) Fax() bool { return len(list) == 1 && list[0].fax() }
 
+// OtherFax reports whether both lists stand for T.38, with different attributes.
+func (list Codecs) OtherFax(other Codecs) bool {
+	return list.Fax() && other.Fax() && list[0].Params != other[0].Params
+}
+
 // InOneStream leaves T.38 out of a list that has audio too.
 func (list Codecs) InOneStream() Codecs {
 	i := slices.IndexFunc(list, Codec.fax)

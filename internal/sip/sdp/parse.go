@@ -190,8 +190,7 @@ func parseStream(session, stream *section) (Description, error) {
 			return Description{}, nil
 		}
 		d.Profile, d.Crypto, d.RTCPPort = stream.media[2], Crypto{Suite: DTLS}, 0
-		// The parameters of redundant audio (RFC 2198) name another codec by a number that the other end may not share.
-		d.Codecs = slices.DeleteFunc(d.Codecs, func(c Codec) bool { return c.named("red") })
+		d.Codecs = slices.DeleteFunc(d.Codecs, Codec.redundant)
 		d.Codecs = d.Codecs.Shared(d.Codecs)
 		return d, nil
 	}
@@ -234,7 +233,10 @@ func parseCodecs(formats []string, attributes []attribute) (Codecs, error) {
 			return nil, fmt.Errorf("payload type %q is not a number below 128", format)
 		}
 		codec := Codec{Type: uint8(number), Params: strings.Clone(attributeOf(attributes, "fmtp", format))}
-		name := strings.TrimSuffix(attributeOf(attributes, "rtpmap", format), "/1")
+		if slices.ContainsFunc(codecs, func(c Codec) bool { return c.Type == codec.Type }) {
+			continue
+		}
+		name := nameOf(attributes, format, codecs)
 		if !strings.EqualFold(name, usualNames[codec.Type]) {
 			codec.Name = strings.Clone(name)
 		}
@@ -243,6 +245,21 @@ func parseCodecs(formats []string, attributes []attribute) (Codecs, error) {
 		}
 	}
 	return codecs, nil
+}
+
+// nameOf returns a payload type's rtpmap. Of several, it takes that with the rate of the first codec.
+func nameOf(attributes []attribute, format string, before Codecs) (name string) {
+	for i := range attributes {
+		next := strings.TrimSuffix(attributeOf(attributes[i:i+1], "rtpmap", format), "/1")
+		if name == "" {
+			name = next
+		} else if next != "" && len(before) > 0 {
+			if rate := before[0].ClockRate(); (Codec{Name: name}).ClockRate() != rate && (Codec{Name: next}).ClockRate() == rate {
+				name = next
+			}
+		}
+	}
+	return name
 }
 
 func attributeOf(attributes []attribute, key, format string) string {

@@ -116,3 +116,19 @@ func TestOnlyAStaticNumberNamesACodec(t *testing.T) {
 		t.Error("a static type is not known under another spelling")
 	}
 }
+
+func TestANumberThatIsListedTwiceHasTheRateOfTheSpeech(t *testing.T) {
+	const wide, narrow = "a=rtpmap:101 telephone-event/16000\r\n", "a=rtpmap:101 telephone-event/8000\r\n"
+	for _, stream := range []string{"0 101 101\r\n" + wide + narrow, "0 101 101\r\n" + narrow + wide, "0 101\r\n" + wide + narrow} {
+		d, err := Parse([]byte(head + "m=audio 4000 RTP/AVP " + stream))
+		if err != nil || len(d.Codecs) != 2 || d.Codecs[1].Format() != "telephone-event/8000" {
+			t.Errorf("%q: %v, %v", stream, d.Codecs, err)
+		}
+	}
+}
+
+func TestABrowserIsOfferedNoRedundantAudio(t *testing.T) {
+	if got := (Codecs{{Type: 100, Name: "red/8000", Params: "0/0"}, PCMU}).ForWebRTC(); len(got) != 1 || got[0] != PCMU {
+		t.Error(got)
+	}
+}

@@ -117,7 +117,10 @@ func midLine(mid string) string {
 // firstOfRTCP is the lowest number that cannot be told from RTCP on a shared port (RFC 5761 §4).
 const firstOfRTCP = 64
 
-// ForWebRTC leaves out the payload types for which Chromium refuses a whole description, such as G.726 under the reserved
+// redundant audio (RFC 2198) is kept from browsers. Its parameters name another codec by a number that the other end may not share.
+func (c Codec) redundant() bool { return c.named("red") }
+
+// ForWebRTC leaves out redundant audio and the payload types for which Chromium refuses a whole description, such as G.726 under the reserved
 // number 2, and gives static ones their usual names. If no speech would remain, the refusal is left to the end.
 func (list Codecs) ForWebRTC() Codecs {
 	var fit Codecs
@@ -125,7 +128,7 @@ func (list Codecs) ForWebRTC() Codecs {
 		if codec.Type <= lastStatic {
 			codec.Name = ""
 		}
-		if codec.ClockRate() != 0 && (codec.Type < firstOfRTCP || codec.Type >= firstDynamic) {
+		if codec.ClockRate() != 0 && !codec.redundant() && (codec.Type < firstOfRTCP || codec.Type >= firstDynamic) {
 			fit = append(fit, codec)
 		}
 	}

@@ -176,7 +176,7 @@ func (s *Session) Answer(at Site, offer sdp.Description, peer Peer) (sdp.Descrip
 }
 
 // Mismatches reports whether the end could be asked to change, and should be: it may send a codec that is not among
-// those wanted, or may not send DTMF although both ends have it.
+// those wanted, has other attributes of T.38, or may not send DTMF although both ends have it.
 func (s *Session) Mismatches(wanted sdp.Codecs) bool {
 	if wanted == nil || s.RefusesChange || wanted.Fax() && s.Key != "" {
 		return false
@@ -185,7 +185,7 @@ func (s *Session) Mismatches(wanted sdp.Codecs) bool {
 		wanted = wanted.ForWebRTC()
 	}
 	lacksKeypad := len(s.Local.Codecs.Keypad()) == 0 && slices.ContainsFunc(wanted.Keypad(), s.Named().Has)
-	return lacksKeypad || !wanted.Understands(s.Local.Codecs.Shared(s.Remote.Codecs))
+	return lacksKeypad || wanted.OtherFax(s.Local.Codecs) || !wanted.Understands(s.Local.Codecs.Shared(s.Remote.Codecs))
 }
 
 // Reoffer returns the last accepted description, at the present site and with codecs that suit those wanted, if any are.

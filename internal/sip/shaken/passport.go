@@ -82,13 +82,41 @@ func (p *passport) fit(call Invite) Outcome {
 	return WrongNumber
 }
 
-// Verify checks the first of a call's SHAKEN tokens. It may wait for a certificate, for up to fetchTime.
+// tokenOf returns the token of an Identity header, unless the header says that it is of another kind than SHAKEN (RFC 8224 §4).
+func tokenOf(identity string) (token string, shaken bool) {
+	token, params, _ := strings.Cut(identity, ";")
+	for param := range strings.SplitSeq(params, ";") {
+		if name, value, _ := strings.Cut(param, "="); strings.EqualFold(strings.TrimSpace(name), "ppt") && !strings.EqualFold(strings.Trim(value, `" `), extension) {
+			return "", false
+		}
+	}
+	return strings.TrimSpace(token), true
+}
+
+// Origin returns the caller's number in the first SHAKEN token that has one, without checking that.
+func Origin(identities []string) string {
+	for _, identity := range identities {
+		var claims passport
+		token, _ := tokenOf(identity)
+		if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err == nil && isPublic("+"+canonical(claims.Orig.TN)) {
+			return "+" + canonical(claims.Orig.TN)
+		}
+	}
+	return ""
+}
+
+// Verify checks a call's SHAKEN tokens until one passes. Otherwise the first that can be read decides.
+// It may wait for a certificate, for up to fetchTime.
 func (s *Service) Verify(ctx context.Context, call Invite) Verdict {
 	verdict := Verdict{Outcome: Unsigned}
 	for _, identity := range call.Identities {
-		token, _, _ := strings.Cut(identity, ";")
-		if verdict = s.verify(ctx, strings.TrimSpace(token), call); verdict.Outcome != Unsigned {
-			break
+		token, shaken := tokenOf(identity)
+		if !shaken || verdict.Outcome == Passed {
+			continue
+		}
+		next := s.verify(ctx, token, call)
+		if next.Outcome == Passed || next.Outcome != Unsigned && (verdict.Outcome == Unsigned || verdict.Outcome == Malformed) {
+			verdict = next
 		}
 	}
 	verifications.WithLabelValues(string(verdict.Outcome)).Inc()

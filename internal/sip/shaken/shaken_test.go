@@ -205,3 +205,17 @@ func BenchmarkVerify(b *testing.B) {
 		s.Verify(b.Context(), call)
 	}
 }
+
+func TestAGoodTokenPassesWhateverComesBeforeIt(t *testing.T) {
+	s := open(t)
+	for other, alone := range map[string]Outcome{`..c2ln;info=<https://certs.test/a.pem>;ppt="rcd"`: Unsigned, "a.b.c": Malformed, signedBy(t, open(t)).Identities[0]: BadSignature} {
+		call := signedBy(t, s)
+		call.Identities = []string{other, call.Identities[0]}
+		if got := s.Verify(t.Context(), call); got.Outcome != Passed || Origin(call.Identities) != from {
+			t.Errorf("after %s: %v, from %q", other, got, Origin(call.Identities))
+		}
+		if call.Identities = call.Identities[:1]; s.Verify(t.Context(), call).Outcome != alone {
+			t.Errorf("%s alone is not %s", other, alone)
+		}
+	}
+}

@@ -103,8 +103,8 @@ func (f *office) leave(tenant notes.Tenant) {
 	for i := range audio {
 		audio[i] = byte(rand.Uint32())
 	}
-	for offset := 0; offset < len(audio); offset += media.SampleRate {
-		chunk := media.Chunk{File: id.String(), Offset: int64(offset), Audio: audio[offset:][:media.SampleRate]}
+	for offset := 0; offset <= len(audio); offset += media.SampleRate { // The last is the end mark.
+		chunk := media.Chunk{File: id.String(), Offset: int64(offset), Audio: audio[offset:min(len(audio), offset+media.SampleRate)]}
 		f.await("the members take a chunk", func() bool { return f.sounds.Put(f.Context(), chunk) == nil })
 	}
 	draft.Upload = false

@@ -42,6 +42,7 @@ const (
 
 // Chunk is a stretch of a recording. File, Epoch, Holder and Offset name it, and the same name always has the same audio.
 // A recording is its chunks, each at its offset. They may overlap, and between them is silence.
+// One without audio is an end mark: its holder stopped recording at its offset, and has nothing left to offer.
 type Chunk struct {
 	Tenant, File string
 	Call         ident.CallID

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
@@ -62,8 +64,21 @@ func (n *node) startKeeper(ctx context.Context, own ledger.Copy) (*keeper.Keeper
 	}
 	return keeper.Start(ctx, keeper.Config{
 		Self: n.store.Self(), Dir: n.cfg.SoundsDir(), KeepFree: int64(n.cfg.Sounds.KeepFreeMB) << 20, Bucket: s3,
-		Client: n.sounds, Ledger: n.ledger, Copy: own, Leads: n.leads, Troubles: &trouble.Node, Log: n.log,
+		Client: n.sounds, Ledger: n.ledger, Copy: own, Leads: n.leads, Wanted: n.storesSound(), Troubles: &trouble.Node, Log: n.log,
 	}), nil
+}
+
+// storesSound returns a function for one goroutine, which reads each version of the provisioning once, and not often.
+func (n *node) storesSound() func() bool {
+	var read *directory.Snapshot
+	var stores bool
+	seldom := rate.Sometimes{Interval: 10 * time.Second}
+	return func() bool {
+		if now := n.provisioning.Current(); now != read {
+			seldom.Do(func() { read, stores = now, now.StoresSound() })
+		}
+		return stores
+	}
 }
 
 // deliver runs the member's part in voicemail. Messages expire by the date, so it waits for the cluster's.

@@ -74,6 +74,18 @@ func (a *Assembly) Parts() (ids []sounds.ID) {
 	return ids
 }
 
+// Ended reports whether the chunks of the last part show that no more are on the way.
+func (a *Assembly) Ended(chunks []sounds.Chunk) bool {
+	const clocksMS = 100 // By which the anchor's may be behind the owner's.
+	untilMS := a.recording.LengthMS
+	for _, gap := range slices.Backward(a.marked) {
+		if gap.UntilMS == untilMS {
+			untilMS = gap.FromMS
+		}
+	}
+	return sounds.Ended(chunks, (untilMS-clocksMS)*bytesPerMS-int64(len(a.parts)-1)*media.PartBytes)
+}
+
 // Join returns a part's file, given its chunks. It may be repeated. A later part that has no sound has no file.
 func (a *Assembly) Join(id sounds.ID, chunks []sounds.Chunk) []byte {
 	start := int64(id.Part) * media.PartBytes

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zaf/g711"
 
@@ -58,6 +59,26 @@ func Join(chunks []Chunk) []byte {
 		copy(audio[c.Offset-from:], c.Audio)
 	}
 	return audio
+}
+
+// Ended reports whether a recording's chunks show that no more are on the way. One holder must have marked its end after all
+// of the sound, and no sooner than until. So must each that recorded near that end.
+func Ended(chunks []Chunk, until int64) bool {
+	const near = int64(media.StoreTime/time.Second) * media.Channels * media.SampleRate
+	recorded, marked, last := map[ident.Incarnation]int64{}, map[ident.Incarnation]int64{}, int64(-1)
+	for _, c := range chunks {
+		if end := c.Offset + int64(len(c.Audio)); len(c.Audio) > 0 {
+			recorded[c.Holder], until = max(recorded[c.Holder], end), max(until, end)
+		} else {
+			marked[c.Holder], last = max(marked[c.Holder], end), max(last, end)
+		}
+	}
+	for holder, end := range recorded {
+		if end > until-near && marked[holder] < end {
+			return false
+		}
+	}
+	return last >= max(0, until)
 }
 
 // NewFile returns the file with these contents.

@@ -15,6 +15,9 @@ const (
 	DraftPrefix = "sound/draft/"
 	// FilePrefix and a file's name make the key of a note that keeps the file. Its value is an Entry.
 	FilePrefix = "sound/file/"
+	// ObjectPrefix and a file's name make the key of a note that says that this ledger has put the file in S3. It outlasts the
+	// file's own note until the object is deleted, and nothing else lets an object be deleted. It needs level 3.
+	ObjectPrefix = "sound/object/"
 	// ChangesKey counts the changes to those notes, so that a member need not read them to know that there were none.
 	ChangesKey = "sound/changes"
 	// UnavailableKey exists while the store is full or does not answer. No draft is begun then.

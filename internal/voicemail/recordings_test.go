@@ -2,6 +2,7 @@ package voicemail_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"stayline/internal/recording"
 	"stayline/internal/recording/catalog"
 	"stayline/internal/sounds"
+	"stayline/internal/store/replica"
 )
 
 const secondBytes = media.Channels * media.SampleRate
@@ -38,7 +40,10 @@ func (s *site) recordCall(tenant string, offsets ...time.Duration) sounds.ID {
 			s.await("the members take a chunk", func() bool { return s.client.Put(s.Context(), part) == nil })
 		}
 	}
-	c.hangUp()
+	end := int64(length/time.Second) * secondBytes
+	mark := media.Chunk{File: media.PartName(id.String(), end/media.PartBytes), Offset: end % media.PartBytes}
+	s.await("the members take the end mark", func() bool { return s.client.Put(s.Context(), mark) == nil })
+	c.markEnd().hangUp()
 	s.await("the recording is made", func() bool { _, err := s.catalog().Get(s.Context(), id); return err == nil })
 	return id
 }
@@ -130,4 +135,25 @@ func TestMembersForgetOldEventsAndTheKeysOfPlacedCalls(t *testing.T) {
 	must(s.Commit(t.Context(), log.Open(), txn))
 	s.start(0)
 	s.await("one of each is left", func() bool { return len(s.notes(log.Entries())) == 1 && len(s.notes(order.PlacedPrefix)) == 1 })
+}
+
+// unanswering is a ledger whose leader answers no read.
+type unanswering struct{ replica.Log }
+
+func (unanswering) Read(_ context.Context, _ []byte, _ bool, done func([]byte, error)) {
+	done(nil, context.DeadlineExceeded)
+}
+
+func TestLongRecordingsExpireWithoutAReadFromTheLeaderForEach(t *testing.T) {
+	s := newSite(t, nil)
+	s.provisionRecording(directory.Tenant{RecordingDays: 30}, nil)
+	s.recordCall("acme", 0, time.Hour+time.Second)
+	s.awaitDisks(2, 0)
+	for _, m := range s.members {
+		m.stop()
+	}
+	s.ahead.Store(int64(31 * 24 * time.Hour))
+	s.Notebook.Log = unanswering{s.log}
+	s.start(0)
+	s.await("it is deleted", func() bool { return len(s.members[0].on("files")) == 0 })
 }

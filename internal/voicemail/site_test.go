@@ -25,6 +25,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sounds"
+	"stayline/internal/sounds/bucket"
 	"stayline/internal/sounds/client"
 	"stayline/internal/sounds/keeper"
 	"stayline/internal/store/probe"
@@ -46,6 +47,7 @@ type site struct {
 	dir     atomic.Pointer[directory.Snapshot]
 	ahead   atomic.Int64 // How far the cluster's time is.
 	send    delivery.Sender
+	bucket  *bucket.Bucket
 	calls   int
 }
 
@@ -101,7 +103,10 @@ func (s *site) start(i int) {
 	m, own := s.members[i], ledger.Copy{State: s.log.State, Local: s.log}
 	ctx, cancel := context.WithCancel(s.Context())
 	log, leads := storetest.Log(s.T).With("member", i), func() bool { return i == 0 }
-	k := keeper.Start(ctx, keeper.Config{Self: m.Member, Dir: m.dir, KeepFree: m.keepFree, Client: s.client, Ledger: s.log, Copy: own, Leads: leads, Troubles: &m.troubles, Log: log})
+	k := keeper.Start(ctx, keeper.Config{
+		Self: m.Member, Dir: m.dir, KeepFree: m.keepFree, Client: s.client, Ledger: s.log, Copy: own, Leads: leads, Troubles: &m.troubles, Log: log,
+		Bucket: s.bucket, Wanted: func() bool { return s.dir.Load().StoresSound() },
+	})
 	mux := http.NewServeMux()
 	k.Serve(mux)
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -132,6 +137,13 @@ func (s *site) start(i int) {
 		return err == nil
 	})
 	m.down.Store(false)
+}
+
+// restart changes a member while it is stopped.
+func (s *site) restart(i int, change func(*member)) {
+	s.members[i].stop()
+	change(s.members[i])
+	s.start(i)
 }
 
 func (s *site) await(what string, holds func() bool) {
@@ -198,6 +210,12 @@ func (c *call) speak() *call {
 }
 
 func (c *call) hangUp() { c.save(notes.Txn{}, true) }
+
+// markEnd is the last that the call's server stores.
+func (c *call) markEnd() *call {
+	nettest.Must(c.T, c.client.Put(c.Context(), media.Chunk{File: c.draft.ID.String(), Epoch: 1, Offset: int64(len(c.said))}))
+	return c
+}
 
 func (c *call) confirm() *call {
 	if !c.save(c.draft.Deliver(must(c.client.Seal(c.Context(), c.draft.ID))), true) {

@@ -28,7 +28,7 @@ func TestWhatNothingNamesIsCollectedButNotFromASlowCall(t *testing.T) {
 	s.awaitDisks(2, 2)
 	discarded.save(discarded.draft.Discard(), true)
 	discarded.speak() // A recorder that was frozen.
-	silent.hangUp()
+	silent.markEnd().hangUp()
 	s.ahead.Store(int64(365 * 24 * time.Hour))
 	s.awaitDisks(1, 1)
 	s.await("only the slow call's draft is left", func() bool { return len(s.notes(sounds.DraftPrefix)) == 1 })
@@ -49,7 +49,7 @@ func TestAHangUpDeliversAllOfTheSoundOnceWithoutTheLeaderOrADisk(t *testing.T) {
 	s.members[0].stop() // Of the first second only member 1 has a copy now.
 	c.speak().hangUp()
 	s.members[0].dir = t.TempDir()
-	c.speak() // The recorder's last chunk comes after the call's end.
+	c.speak().markEnd() // The recorder's last chunk comes after the call's end.
 	c.heard()
 	s.start(0)
 	s.awaitDisks(1, 0)
@@ -59,7 +59,7 @@ func TestAHangUpDeliversAllOfTheSoundOnceWithoutTheLeaderOrADisk(t *testing.T) {
 }
 
 func TestAMessageDoesNotWaitForAPhoneThatItsCallStillClears(t *testing.T) {
-	c := newSite(t, nil).call("acme").speak()
+	c := newSite(t, nil).call("acme").speak().markEnd()
 	ended := ledger.CallOf(cluster.Owned{ID: c.draft.ID.Call, Serial: c.serial, Summary: cluster.CallSummary{Ended: true}})
 	must(ledgertest.Submit(c.server, &ledger.Commit{Save: ledger.Save{Writes: []ledger.Write{{Call: ended}}}}))
 	c.heard()
@@ -118,12 +118,14 @@ func TestAFullOrHungMajorityRefusesNewMessagesAndLosesNone(t *testing.T) {
 	s.members[2].keepFree = math.MaxInt64 / 2
 	s.start(2)
 	s.call("acme").speak().confirm().heard()
-	s.await("the full member says so, and may vote", func() bool { return s.members[2].has("sounds_disk") && s.members[2].Lacks() == "" })
+	s.await("the full member says so, and what it lacks", func() bool {
+		return s.members[2].has("sounds_disk") && s.members[2].Lacks() == "it has 1 sound files still to copy: the disk has no room for sound"
+	})
 	if s.members[0].HeldBy(t.Context(), []cluster.Member{s.members[1].Member, s.members[2].Member}) == nil {
 		t.Error("a full member counts as a copy")
 	}
 
-	begun := s.call("acme").speak()
+	begun := s.call("acme").speak().markEnd()
 	s.members[1].hung.Lock()
 	begun.hangUp()
 	s.await("new messages are refused", refuses(true))
@@ -206,7 +208,7 @@ func TestAMemberThatHearsNoOtherDoesNotTakeItsFilesForLost(t *testing.T) {
 	s.start(2)
 	s.await("it waits for the file", func() bool { return s.members[2].has("sounds_behind") || s.members[2].has("sounds_lost") })
 	if s.members[2].Lacks() == "" {
-		t.Error("it may vote")
+		t.Error("it counts as a copy")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/media"
 	"stayline/internal/media/keypad"
 	"stayline/internal/media/packet"
@@ -50,7 +51,7 @@ func (r *Relay) followPrompt(s *answering, spec *media.Spec, opens bool) {
 	}
 	var skip time.Duration
 	if opens || spec.Prompt == s.spec.Prompt {
-		skip = spec.Prompt.Skipped(media.InstantOf(time.Now()))
+		skip = spec.Prompt.Skipped(media.InstantOf(clock.Now()))
 	}
 	s.prompt.Stop()
 	if s.prompt = nil; spec.Prompt.Number != 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
@@ -47,8 +48,8 @@ func (b backlog) backdate() {
 	}
 }
 
-// zeroOf returns an instant on the monotonic clock.
+// zeroOf returns an instant of the cluster's time on the machine's monotonic clock.
 func zeroOf(from media.Instant) time.Time {
 	now := time.Now()
-	return now.Add(-media.InstantOf(now).Sub(from))
+	return now.Add(-media.InstantOf(clock.Node.At(now)).Sub(from))
 }

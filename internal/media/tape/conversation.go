@@ -29,6 +29,7 @@ type Conversation struct {
 	stop     chan struct{}
 	channels [media.Channels]channel
 	warning  sync.Once
+	storing  sync.WaitGroup
 
 	mu      sync.Mutex
 	chunk   media.Chunk // What names its chunks.
@@ -99,6 +100,11 @@ func (c *Conversation) run() {
 			more = false
 		}
 	}
+	end := media.Channels * max(int64(time.Since(c.zero)/sampleTime), c.channels[0].covered, c.channels[1].covered)
+	mark := c.chunk
+	mark.File, mark.Offset = media.PartName(mark.File, end/media.PartBytes), end%media.PartBytes
+	c.storing.Wait()
+	c.recorder.markEnd(mark)
 }
 
 // turn stores all that has come since the last. Its chunk may overlap that one, which has a hole for each late packet.
@@ -124,7 +130,9 @@ func (c *Conversation) turn() {
 		c.channels[i].unload(chunk.Audio[i:], whole.from)
 	}
 	for part := range chunk.Parts() {
+		c.storing.Add(1)
 		c.recorder.store(part, func(err error) {
+			defer c.storing.Done()
 			if err != nil {
 				lostAudio.Add(float64(len(part.Audio)) / media.Channels / media.SampleRate)
 				c.warning.Do(func() { c.recorder.warn(part.File, err) })

@@ -46,10 +46,13 @@ func converse(t *testing.T, caller func(frame int, from *sender, said func(packe
 	c.Stop()
 	recorder.Wait()
 	var chunks []sounds.Chunk
-	for _, chunk := range files.chunks {
+	for _, chunk := range append(files.chunks, files.marks...) {
 		chunks = append(chunks, sounds.ChunkOf(chunk))
 	}
 	assembly := draft.Assemble(time.Now())
+	if !assembly.Ended(chunks) || assembly.Ended(chunks[:len(files.chunks)]) {
+		t.Error("the mark does not say when the chunks have ended")
+	}
 	audio := assembly.Join(draft.ID, chunks)
 	for _, note := range assembly.Close(time.Now(), false).Put {
 		if made, is := recording.Read(note); is {

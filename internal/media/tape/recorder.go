@@ -106,3 +106,10 @@ func (r *Recorder) put(chunk media.Chunk) error {
 		}
 	}
 }
+
+// markEnd stores an end mark. Without one the recording is finished later, so a failure costs nothing else.
+func (r *Recorder) markEnd(mark media.Chunk) {
+	if r.running.Err() == nil { // Otherwise an heir goes on.
+		r.store(mark, func(error) {})
+	}
+}

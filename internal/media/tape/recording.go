@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
@@ -104,7 +105,7 @@ func (r *Recording) run() {
 // turn moves packets to the reel, and chunks to the store. It reports whether the recording goes on.
 func (r *Recording) turn() bool {
 	r.mu.Lock()
-	r.stopped = r.stopped || r.until != 0 && media.InstantOf(time.Now()) >= r.until
+	r.stopped = r.stopped || r.until != 0 && media.InstantOf(clock.Now()) >= r.until
 	packets, chunk, more := r.waiting, r.chunk, !r.stopped
 	r.waiting = nil
 	r.mu.Unlock()
@@ -140,8 +141,12 @@ func (r *Recording) finish(length time.Duration, err error) {
 		r.lose(length)
 	}
 	r.taped.Done = r.unfinished == 0
-	done, firstLoss := r.taped.Done, before.Lost == 0 && err != nil
+	done, firstLoss, mark := r.taped.Done, before.Lost == 0 && err != nil, r.chunk
 	r.mu.Unlock()
+	if done {
+		mark.Offset = min(max(r.reel.end(), int64(time.Since(r.zero)/sampleTime)), media.PartBytes)
+		r.recorder.markEnd(mark)
+	}
 	if firstLoss {
 		r.recorder.warn(before.File, err)
 	}

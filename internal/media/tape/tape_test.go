@@ -15,6 +15,7 @@ import (
 
 	"github.com/zaf/g711"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/nettest"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
@@ -26,9 +27,9 @@ const frameSize = 160
 // store takes chunks unless it is full or hung.
 type store struct {
 	media.Files
-	full, hung atomic.Bool
-	mu         sync.Mutex
-	chunks     []media.Chunk
+	full, hung    atomic.Bool
+	mu            sync.Mutex
+	chunks, marks []media.Chunk
 }
 
 func (s *store) Put(ctx context.Context, chunk media.Chunk) error {
@@ -41,7 +42,11 @@ func (s *store) Put(ctx context.Context, chunk media.Chunk) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.chunks = append(s.chunks, chunk)
+	if len(chunk.Audio) == 0 {
+		s.marks = append(s.marks, chunk)
+	} else {
+		s.chunks = append(s.chunks, chunk)
+	}
 	return nil
 }
 
@@ -66,7 +71,7 @@ type session struct {
 }
 
 func record(t *testing.T) *session {
-	s := &session{spec: media.Spec{Tap: media.Tap{File: "f", From: media.InstantOf(time.Now())}}, news: make(chan struct{}, 2)}
+	s := &session{spec: media.Spec{Tap: media.Tap{File: "f", From: media.InstantOf(clock.Now())}}, news: make(chan struct{}, 2)}
 	recorder := NewRecorder(t.Context(), &s.store, slog.New(slog.DiscardHandler))
 	s.Recording = recorder.Start(&s.spec, 1, func() { s.news <- struct{}{} })
 	t.Cleanup(recorder.Wait)
@@ -74,7 +79,7 @@ func record(t *testing.T) *session {
 }
 
 func (s *session) finished() media.Taped {
-	s.spec.Tap.Until = media.InstantOf(time.Now())
+	s.spec.Tap.Until = media.InstantOf(clock.Now())
 	for s.Follow(&s.spec); !s.Taped().Done; {
 		<-s.news
 	}
@@ -186,6 +191,37 @@ func TestDoneWaitsForTheStoreAndOwnsToWhatItLost(t *testing.T) {
 		began = time.Now()
 		if taped := s.finished(); time.Since(began) > media.StoreTime || taped.Stored != 0 || taped.Lost != 2*time.Second {
 			t.Errorf("a hung store: %+v after %v", taped, time.Since(began))
+		}
+	})
+}
+
+func TestTheMachinesWallClockShiftsNothing(t *testing.T) {
+	for _, off := range []time.Duration{-6 * time.Second, 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			clock.Node.Correct(off, 0)
+			defer clock.Node.Correct(-off, 0)
+			s := record(t)
+			s.talk(0, 200, 1, 0)
+			began := time.Now()
+			if taped := s.finished(); taped.Stored != 4*time.Second || len(s.file(t)) != 200*frameSize || time.Since(began) > turnTime {
+				t.Errorf("%v off: %+v after %v, in %d samples", off, taped, time.Since(began), len(s.file(t)))
+			}
+		})
+	}
+}
+
+func TestTheEndIsMarkedOnlyAfterTheLastChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := record(t)
+		s.hung.Store(true)
+		s.talk(0, 100, 1, 0)
+		s.hung.Store(false)
+		s.Stop()
+		if synctest.Wait(); len(s.marks) > 0 {
+			t.Error("it is marked while chunks are offered")
+		}
+		if s.recorder.Wait(); len(s.marks) != 1 || s.marks[0].Offset < 100*frameSize {
+			t.Errorf("the marks are %+v", s.marks)
 		}
 	})
 }

@@ -56,7 +56,7 @@ func stoppedWith(t *testing.T, count int) *site {
 	return s
 }
 
-func TestAnEmptiedMemberVotesOnlyOnceItHoldsTheRecords(t *testing.T) {
+func TestAnEmptiedMemberVotesAtOnceAndSaysWhatItLacks(t *testing.T) {
 	s := stoppedWith(t, 100)
 	withArchive := s.Archive
 	s.Archive = nil // The others have nothing to copy from, for now.
@@ -66,16 +66,14 @@ func TestAnEmptiedMemberVotesOnlyOnceItHoldsTheRecords(t *testing.T) {
 	s.Archive = withArchive
 	s.Launch(1)
 	s.awaitLack(1, "no member that answers holds")
-	time.Sleep(2 * time.Second)
-	if state := s.states()[1]; state.Role != member.Joining || s.Nodes[1].Waiting() == "" {
-		t.Fatalf("without the records it is %+v", state)
-	}
-	s.Stop(2)
-	s.Up(2)
 	s.AwaitVoting(1)
-	if lacks := s.states()[1].LacksRecords; lacks != "" {
-		t.Fatalf("it votes, but %s", lacks)
+	s.Stop(2)
+	storetest.Do(t, s.client, storetest.Put("needs", "its vote"))
+	if s.Nodes[1].LacksRecords() == "" {
+		t.Fatal("it counts as a copy of the records")
 	}
+	s.Up(2)
+	storetest.Eventually(t, "it lacks nothing", func() bool { return s.Nodes[1].LacksRecords() == "" })
 	s.awaitAllAt(1)
 }
 

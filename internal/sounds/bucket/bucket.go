@@ -3,8 +3,8 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"io"
 	"net/url"
 	"path"
@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	patience = 2 * time.Minute
-	tries    = 2 // Callers try again themselves.
+	// A request ends once it has made no progress for patience, or for readPatience if somebody may be waiting for it.
+	patience, readPatience = 2 * time.Minute, 10 * time.Second
+	tries                  = 2 // Callers try again themselves.
 )
 
 // Bucket is one folder of a bucket.
@@ -59,25 +60,39 @@ func (b Bucket) key(file sounds.File) string { return path.Join(b.folder, file.N
 
 // Put has the server check what it receives.
 func (b Bucket) Put(ctx context.Context, file sounds.File, audio []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	ctx, w := watch(ctx, patience)
 	_, err := b.client.PutObject(ctx, b.name, b.key(file), bytes.NewReader(audio), int64(len(audio)),
-		minio.PutObjectOptions{ContentType: "audio/basic", SendContentMd5: true, DisableMultipart: true})
-	return err
+		minio.PutObjectOptions{ContentType: "audio/basic", SendContentMd5: true, DisableMultipart: true, Progress: w})
+	return w.end(err)
 }
 
 // Get returns sounds.ErrMissing if the bucket has no sound copy.
 func (b Bucket) Get(ctx context.Context, file sounds.File) ([]byte, error) {
-	object, err := b.client.GetObject(ctx, b.name, b.key(file), minio.GetObjectOptions{})
+	getting, w := watch(ctx, readPatience)
+	object, _, _, err := minio.Core{Client: b.client}.GetObject(getting, b.name, b.key(file), minio.GetObjectOptions{})
 	if err != nil {
-		return nil, err
+		return nil, w.end(err)
 	}
 	defer object.Close()
-	audio, err := io.ReadAll(io.LimitReader(object, sounds.MaxSamples))
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey || err == nil && !file.Is(audio) {
+	audio, err := io.ReadAll(io.TeeReader(io.LimitReader(object, sounds.MaxSamples), w))
+	switch err = w.end(err); {
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey: // A gateway in front of a dead server may answer so to everything.
+		return nil, cmp.Or(b.Probe(ctx), sounds.ErrMissing)
+	case err != nil:
+		return nil, err
+	case !file.Is(audio):
 		return nil, sounds.ErrMissing
 	}
-	return audio, err
+	return audio, nil
+}
+
+// Probe returns nil if the server begins to list the folder.
+func (b Bucket) Probe(ctx context.Context) error {
+	ctx, w := watch(ctx, readPatience)
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.folder + "/", MaxKeys: 1}) {
+		return w.end(object.Err)
+	}
+	return w.end(ctx.Err())
 }
 
 // Remove deletes a file, if it is there.
@@ -89,19 +104,16 @@ func (b Bucket) Remove(ctx context.Context, file sounds.File) error {
 
 // List returns the names of the sound files in the folder.
 func (b Bucket) List(ctx context.Context) (map[string]bool, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stalled := time.AfterFunc(patience, func() { cancel(errors.New("S3 does not answer")) })
-	defer stalled.Stop()
+	ctx, w := watch(ctx, patience)
 	names := map[string]bool{}
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.folder + "/"}) {
 		if object.Err != nil {
-			return nil, object.Err
+			return nil, w.end(object.Err)
 		}
 		if file, ok := sounds.ParseName(path.Base(object.Key)); ok {
 			names[file.Name()] = true
 		}
-		stalled.Reset(patience)
+		w.progress()
 	}
-	return names, context.Cause(ctx)
+	return names, w.end(ctx.Err())
 }

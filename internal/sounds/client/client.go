@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,11 +16,13 @@ import (
 )
 
 const (
-	// connections bounds the requests in flight to one member. More wait, for as long as their patience.
+	// connections bounds the requests in flight to one member in each lane. More wait, for as long as their patience.
 	connections = 64
 	patience    = 5 * time.Second
 	// slowestRate, in bytes a second, adds to the patience for a file.
 	slowestRate = 1 << 20
+	// ChunksPatience lets a member send all the chunks of the longest file at that rate.
+	ChunksPatience = patience + time.Duration(sounds.MaxSamples)*time.Second/slowestRate
 	// stragglerWait is how long a reader of chunks waits for the other members once a majority have answered, and differ.
 	stragglerWait = 2 * time.Second
 	askNextAfter  = 300 * time.Millisecond
@@ -39,16 +40,24 @@ type Config struct {
 // Client implements sounds.Store.
 type Client struct {
 	Config
-	ctx context.Context
+	ctx   context.Context
+	lanes lanes
 }
+
+// lanes gives each kind of request connections of its own, so that those which wait hold up no other kind.
+type lanes struct{ appends, drafts, puts, gets, fetches, inquiries *probe.Client }
 
 var _ sounds.Store = (*Client)(nil)
 
 // New returns a client whose requests end with ctx at the latest.
 func New(ctx context.Context, cfg Config) *Client {
-	cfg.Probe = cfg.Probe.Wide(connections)
-	context.AfterFunc(ctx, cfg.Probe.Close)
-	return &Client{cfg, ctx}
+	lane := func() *probe.Client {
+		own := cfg.Probe.Wide(connections)
+		context.AfterFunc(ctx, own.Close)
+		return own
+	}
+	cfg.Probe = lane()
+	return &Client{cfg, ctx, lanes{lane(), lane(), lane(), lane(), lane(), lane()}}
 }
 
 func patienceFor(file sounds.File) time.Duration {
@@ -63,11 +72,11 @@ type answer[A any] struct {
 
 // ask sends a request in the background. The channel must have room for the answer. Ending ctx early costs
 // the connection, and so a handshake.
-func ask[R, A any](ctx context.Context, c *Client, method probe.Method[R, A], member cluster.Member, wait time.Duration, request R, answers chan<- answer[A]) {
+func ask[R, A any](ctx context.Context, lane *probe.Client, method probe.Method[R, A], member cluster.Member, wait time.Duration, request R, answers chan<- answer[A]) {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
-		value, err := method.Call(ctx, c.Probe, member.Endpoint, request)
+		value, err := method.Call(ctx, lane, member.Endpoint, request)
 		answers <- answer[A]{member, value, err}
 	}()
 }
@@ -77,11 +86,11 @@ func noMajority(failures []error) error {
 }
 
 // write goes on after it has returned, so that the slower members get their copies too.
-func write[R any](ctx context.Context, c *Client, method probe.Method[R, Done], wait time.Duration, request R) error {
+func write[R any](ctx context.Context, c *Client, lane *probe.Client, method probe.Method[R, Done], wait time.Duration, request R) error {
 	members := c.Members()
 	answers, needed := make(chan answer[Done], len(members)), store.Majority(len(members))
 	for _, member := range members {
-		ask(c.ctx, c, method, member, wait, request, answers)
+		ask(c.ctx, lane, method, member, wait, request, answers)
 	}
 	var failures []error
 	for stored := 0; stored < needed; {
@@ -108,7 +117,7 @@ func (c *Client) Put(ctx context.Context, chunk media.Chunk) error {
 	if !ok || !sounds.ChunkOf(chunk).Fits() {
 		return fmt.Errorf("%q at %d is no part of a recording", chunk.File, chunk.Offset)
 	}
-	return write(ctx, c, AskAppend, patience, Appending{id, sounds.ChunkOf(chunk)})
+	return write(ctx, c, c.lanes.appends, AskAppend, patience, Appending{id, sounds.ChunkOf(chunk)})
 }
 
 // Read implements media.Files.
@@ -143,7 +152,7 @@ func (c *Client) Sealer(id sounds.ID, done func(sounds.File, error)) {
 
 // Save returns once a majority have the file on disk. Its draft must have been committed.
 func (c *Client) Save(ctx context.Context, file sounds.File, audio []byte) error {
-	return write(ctx, c, AskPut, patienceFor(file), Putting{file, audio})
+	return write(ctx, c, c.lanes.puts, AskPut, patienceFor(file), Putting{file, audio})
 }
 
 // Join returns what has been recorded so far.
@@ -156,93 +165,58 @@ func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
 }
 
 // Chunks returns a recording's, some of them more than once. Any majority has every chunk unless one of their disks was replaced
-// meanwhile, so it hears the other live members too unless that majority agree.
+// meanwhile, so it hears the other live members too unless that majority agree. One that is still copying is no part of it.
 func (c *Client) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, error) {
 	waiting := slices.Clone(c.Members())
 	answers, needed := make(chan answer[Recorded], len(waiting)), store.Majority(len(waiting))
 	for _, member := range waiting {
-		ask(c.ctx, c, AskChunks, member, 4*patience, id, answers)
+		ask(c.ctx, c.lanes.drafts, AskChunks, member, ChunksPatience, id, answers)
 	}
 	var chunks []sounds.Chunk
-	var counts []int
+	var sizes []int // Of the answers that are not partial.
+	var answered int
 	var failures []error
 	var enough <-chan time.Time
-	for len(waiting) > 0 {
+	for len(waiting) > 0 && answered+len(waiting) >= needed {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-enough:
 			waiting = nil
+		case <-time.After(askNextAfter): // One that is awaited may have died.
 		case a := <-answers:
 			if waiting = slices.DeleteFunc(waiting, func(m cluster.Member) bool { return m == a.member }); a.err != nil {
 				failures = append(failures, a.err)
-			} else {
-				chunks, counts = append(chunks, a.value.Chunks...), append(counts, len(a.value.Chunks))
+			} else if chunks, answered = append(chunks, a.value.Chunks...), answered+1; !a.value.Partial {
+				sizes = append(sizes, sizeOf(a.value.Chunks))
 			}
 		}
-		if len(counts) < needed {
-			continue
-		}
-		if agreed := slices.Min(counts) == slices.Max(counts) && len(chunks) > 0; agreed || !slices.ContainsFunc(waiting, c.Alive) {
+		agreed := len(sizes) >= needed && slices.Min(sizes) == slices.Max(sizes) && sizes[0] > 0
+		if agreed || answered >= needed && !slices.ContainsFunc(waiting, c.Alive) {
 			break
 		}
-		if enough == nil {
+		if enough == nil && len(sizes) >= needed {
 			enough = time.After(stragglerWait)
 		}
 	}
-	if len(counts) < needed {
+	if answered < needed {
 		return nil, noMajority(failures)
 	}
 	return chunks, nil
 }
 
-// Load returns a file's contents, or sounds.ErrMissing if every member says that it has none.
-func (c *Client) Load(ctx context.Context, file sounds.File) ([]byte, error) {
-	members := c.Members()
-	if len(members) == 0 {
-		return nil, noMajority(nil)
+func sizeOf(chunks []sounds.Chunk) (bytes int) {
+	for _, chunk := range chunks {
+		bytes += len(chunk.Audio)
 	}
-	return c.LoadFrom(ctx, members, file)
-}
-
-// LoadFrom is Load from some members. It asks one after another, the live ones first.
-func (c *Client) LoadFrom(ctx context.Context, members []cluster.Member, file sounds.File) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var live, silent []cluster.Member
-	for _, i := range rand.Perm(len(members)) {
-		if c.Alive(members[i]) {
-			live = append(live, members[i])
-		} else {
-			silent = append(silent, members[i])
-		}
-	}
-	members = slices.Concat(live, silent)
-	answers, failure := make(chan answer[Got], len(members)), sounds.ErrMissing
-	for asked, heard := 0, 0; heard < len(members); {
-		var impatient <-chan time.Time
-		if asked < len(members) {
-			ask(ctx, c, AskGet, members[asked], patienceFor(file), Getting{file}, answers)
-			asked, impatient = asked+1, time.After(askNextAfter)
-		}
-		select {
-		case <-impatient:
-		case a := <-answers:
-			if heard++; a.err != nil {
-				failure = a.err
-			} else if file.Is(a.value.Audio) {
-				return a.value.Audio, nil
-			}
-		}
-	}
-	return nil, failure
+	return bytes
 }
 
 // Agree reports whether a majority of some members answer an inquiry within a second, and as wanted.
 func (c *Client) Agree(members []cluster.Member, inquiry Inquiry, wanted func(Standing) bool) bool {
 	answers, needed := make(chan answer[Standing], len(members)), store.Majority(len(members))
 	for _, member := range members {
-		ask(c.ctx, c, AskStanding, member, time.Second, inquiry, answers)
+		ask(c.ctx, c.lanes.inquiries, AskStanding, member, time.Second, inquiry, answers)
 	}
 	for range members {
 		if a := <-answers; a.err == nil && wanted(a.value) {

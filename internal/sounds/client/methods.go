@@ -1,6 +1,8 @@
 package client
 
 import (
+	"hash/crc32"
+
 	"stayline/internal/sounds"
 	"stayline/internal/store/probe"
 )
@@ -9,6 +11,7 @@ import (
 const (
 	AskAppend   probe.Method[Appending, Done]     = "/sounds/append"
 	AskChunks   probe.Method[sounds.ID, Recorded] = "/sounds/chunks"
+	AskOthers   probe.Method[Having, Recorded]    = "/sounds/other-chunks" // A build of level 2 does not serve it.
 	AskPut      probe.Method[Putting, Done]       = "/sounds/put"
 	AskGet      probe.Method[Getting, Got]        = "/sounds/get"
 	AskStanding probe.Method[Inquiry, Standing]   = "/sounds/standing"
@@ -26,6 +29,29 @@ type Appending struct {
 // Recorded has one member's chunks of a recording.
 type Recorded struct {
 	Chunks []sounds.Chunk `cbor:"1,keyasint,omitempty" level:"2"`
+	// Partial says that the member has still to copy what was stored without it.
+	Partial bool `cbor:"2,keyasint,omitempty" level:"3"`
+}
+
+// Having asks for the chunks of a recording that the asker does not have.
+type Having struct {
+	ID sounds.ID `cbor:"1,keyasint" level:"3"`
+	// Sums has the offset and the checksum of each that it has.
+	Sums []uint64 `cbor:"2,keyasint,omitempty" level:"3"`
+}
+
+// Add notes chunks as had, and returns those that are new.
+func (h *Having) Add(chunks []sounds.Chunk) (added []sounds.Chunk) {
+	had := map[uint64]bool{}
+	for _, sum := range h.Sums {
+		had[sum] = true
+	}
+	for _, chunk := range chunks {
+		if sum := uint64(chunk.Offset)<<32 | uint64(crc32.ChecksumIEEE(chunk.Audio)); !had[sum] {
+			had[sum], h.Sums, added = true, append(h.Sums, sum), append(added, chunk)
+		}
+	}
+	return added
 }
 
 // Putting is a file to keep.
@@ -37,11 +63,15 @@ type Putting struct {
 // Getting asks for a file. A member fetches one that has been moved to S3.
 type Getting struct {
 	File sounds.File `cbor:"1,keyasint" level:"2"`
+	// Near asks it not to wait for S3.
+	Near bool `cbor:"2,keyasint,omitempty" level:"3"`
 }
 
 // Got has no audio if the member has no sound copy.
 type Got struct {
 	Audio []byte `cbor:"1,keyasint,omitempty" level:"2"`
+	// Moved says that the ledger has the file in S3.
+	Moved bool `cbor:"2,keyasint,omitempty" level:"3"`
 }
 
 // Inquiry asks how a member stands.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -33,6 +34,7 @@ func (f *Folder) chunksPath(id sounds.ID) string { return filepath.Join(f.chunks
 
 // Append returns once the kernel has the chunk. SyncChunks then takes it to the disk.
 func (f *Folder) Append(ctx context.Context, id sounds.ID, chunk sounds.Chunk) error {
+	defer f.beginAppend(id)()
 	if err := f.operations.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -59,8 +61,37 @@ func (f *Folder) Append(ctx context.Context, id sounds.ID, chunk sounds.Chunk) e
 	return errors.Join(err, file.Close())
 }
 
-// Chunks returns those of a recording's chunks that can be read.
+func (f *Folder) beginAppend(id sounds.ID) (end func()) {
+	ended := make(chan struct{})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.appending[ended] = id
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.appending, ended)
+		close(ended)
+	}
+}
+
+// awaitAppends waits for those of a recording that have begun, or until ctx ends.
+func (f *Folder) awaitAppends(ctx context.Context, id sounds.ID) {
+	f.mu.Lock()
+	begun := maps.Clone(f.appending)
+	f.mu.Unlock()
+	for ended, to := range begun {
+		if to == id {
+			select {
+			case <-ended:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// Chunks returns those of a recording's chunks that can be read, with any that were still waiting for the disk.
 func (f *Folder) Chunks(ctx context.Context, id sounds.ID) (chunks []sounds.Chunk, _ error) {
+	f.awaitAppends(ctx, id)
 	if err := f.operations.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -97,8 +128,29 @@ func (f *Folder) Recordings() (ids []sounds.ID, _ error) {
 	return ids, err
 }
 
-// RemoveChunks deletes a recording's.
-func (f *Folder) RemoveChunks(id sounds.ID) error { return removeIfThere(f.chunksPath(id)) }
+// loan returns how much of the room that is kept free a recording's file may take. Chunks are deleted only once their file
+// is stored, so a disk that they have filled could otherwise never be emptied. Their deletion pays it back.
+func (f *Folder) loan(id sounds.ID) int {
+	_, keep, _ := f.room()                  // If either fails,
+	entries, _ := os.ReadDir(f.chunksDir()) // nothing is lent.
+	var chunks int64
+	var own bool
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			of, _ := sounds.ParseID(entry.Name())
+			chunks, own = chunks+info.Size(), own || of.Call == id.Call && of.Take == id.Take
+		}
+	}
+	if !own {
+		return 0
+	}
+	return int(min(keep/2, chunks))
+}
+
+// RemoveChunks gives up a recording's.
+func (f *Folder) RemoveChunks(id sounds.ID, fate Fate) error {
+	return f.dispose(f.chunksPath(id), fate)
+}
 
 // SyncChunks syncs what has been appended, one recording at a time, for as long as rest agrees after each.
 func (f *Folder) SyncChunks(rest func() bool) error {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -50,12 +51,15 @@ type Folder struct {
 	version  uint64
 	bytes    int64
 	unsynced map[sounds.ID]bool
+	// appending has a channel for each Append under way, which is closed at its end.
+	appending map[chan struct{}]sounds.ID
 }
 
 // Copy is the folder's knowledge of one file.
 type Copy struct {
 	// Damaged stays until a sound copy replaces it. It may be the last there is.
 	Damaged bool
+	spare   bool   // It lies in spareDir.
 	written uint64 // The folder's version then.
 }
 
@@ -63,19 +67,25 @@ type Copy struct {
 func Open(dir string, keepFree int64) (*Folder, error) {
 	f := &Folder{
 		dir: dir, keepFree: keepFree, operations: semaphore.NewWeighted(maxOperations), syncing: semaphore.NewWeighted(maxSyncing),
-		files: map[string]Copy{}, unsynced: map[sounds.ID]bool{},
+		files: map[string]Copy{}, unsynced: map[sounds.ID]bool{}, appending: map[chan struct{}]sounds.ID{},
 	}
 	if err := errors.Join(durable.MkdirAll(f.chunksDir(), 0o700), durable.MkdirAll(f.filesDir(), 0o700)); err != nil {
 		return nil, err
 	}
 	return f, filepath.WalkDir(f.filesDir(), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if isDamage(err) { // The files in it count as missing, and so are copied again.
+			return nil
+		} else if err != nil || entry.IsDir() {
 			return err
 		}
-		if file, ok := sounds.ParseName(entry.Name()); ok && path == f.path(file) {
-			f.files[file.Name()], f.bytes = Copy{}, f.bytes+int64(file.Samples)
-		} else if strings.HasPrefix(entry.Name(), ".") { // A write that a crash cut short.
-			return os.Remove(path)
+		file, ok := sounds.ParseName(entry.Name())
+		switch {
+		case ok && path == f.path(file, true):
+			f.set(file, &Copy{spare: true})
+		case ok && path == f.path(file, false):
+			f.set(file, &Copy{})
+		case strings.HasPrefix(entry.Name(), "."): // A write that a crash cut short.
+			return f.dispose(path, Deleted)
 		}
 		return nil
 	})
@@ -83,7 +93,20 @@ func Open(dir string, keepFree int64) (*Folder, error) {
 
 func (f *Folder) filesDir() string { return filepath.Join(f.dir, "files") }
 
-func (f *Folder) path(file sounds.File) string {
+// spareDir takes a file whose usual place is damaged, since a name with a damaged inode can be neither replaced nor
+// removed. It sorts after the usual places.
+const spareDir = "spare"
+
+// isDamage reports whether an error says that what the disk held is gone, and not only out of reach.
+func isDamage(err error) bool {
+	return slices.ContainsFunc([]error{fs.ErrNotExist, unix.EIO, unix.EUCLEAN, unix.EBADMSG, unix.EISDIR, unix.ENOTDIR},
+		func(kind error) bool { return errors.Is(err, kind) })
+}
+
+func (f *Folder) path(file sounds.File, spare bool) string {
+	if spare {
+		return filepath.Join(f.filesDir(), spareDir, file.Name())
+	}
 	return filepath.Join(f.filesDir(), file.Sum[:2], file.Name())
 }
 
@@ -108,21 +131,20 @@ func (f *Folder) Size() (files int, bytes int64) {
 	return len(f.files), f.bytes
 }
 
-// room returns how many more bytes may be written.
-func (f *Folder) room() (int64, error) {
+// room returns how many more bytes may be written, and how many are kept free beyond those.
+func (f *Folder) room() (room, keep int64, _ error) {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(f.dir, &stat); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	keep := f.keepFree
-	if keep == 0 {
+	if keep = f.keepFree; keep == 0 {
 		keep = min(max(int64(stat.Blocks)*stat.Bsize/20, leastKeptFree), mostKeptFree)
 	}
-	return int64(stat.Bavail)*stat.Bsize - keep, nil
+	return int64(stat.Bavail)*stat.Bsize - keep, keep, nil
 }
 
 func (f *Folder) fits(bytes int) error {
-	room, err := f.room()
+	room, _, err := f.room()
 	if err == nil && room < int64(bytes) {
 		return ErrFull
 	}
@@ -132,7 +154,7 @@ func (f *Folder) fits(bytes int) error {
 // Probe tries the disk, and returns the bytes that new recordings may take. It blocks while the disk hangs.
 func (f *Folder) Probe() (room int64, err error) {
 	now := time.Now()
-	room, err = f.room()
+	room, _, err = f.room()
 	return max(0, room-headroom), errors.Join(err, os.Chtimes(f.filesDir(), now, now), os.Chtimes(f.chunksDir(), now, now))
 }
 
@@ -145,13 +167,30 @@ func (f *Folder) Put(ctx context.Context, file sounds.File, audio []byte) error 
 		return err
 	}
 	defer f.syncing.Release(1)
-	if err := f.fits(len(audio)); err != nil {
+	err := f.fits(len(audio))
+	if errors.Is(err, ErrFull) {
+		err = f.fits(len(audio) - f.loan(file.ID))
+	}
+	if err != nil {
 		return err
 	}
-	if err := durable.MkdirAll(filepath.Dir(f.path(file)), 0o700); err != nil {
+	var made Copy
+	if err = write(f.path(file, false), audio); isDamage(err) || errors.Is(err, fs.ErrExist) {
+		made.spare, err = true, write(f.path(file, true), audio)
+	}
+	if err == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.set(file, &made)
+	}
+	return err
+}
+
+func write(path string, audio []byte) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	err := durable.Write(f.path(file), 0o600, func(to *os.File) error {
+	return durable.Write(path, 0o600, func(to *os.File) error {
 		for ; len(audio) > syncEvery; audio = audio[syncEvery:] {
 			if _, err := to.Write(audio[:syncEvery]); err != nil {
 				return err
@@ -163,15 +202,10 @@ func (f *Folder) Put(ctx context.Context, file sounds.File, audio []byte) error 
 		_, err := to.Write(audio)
 		return err
 	})
-	if err == nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.set(file, &Copy{})
-	}
-	return err
 }
 
-// Get returns sounds.ErrMissing unless the folder has a sound copy.
+// Get returns sounds.ErrMissing if the folder has no sound copy. One that cannot be read for any reason counts as damaged
+// until it can.
 func (f *Folder) Get(ctx context.Context, file sounds.File) ([]byte, error) {
 	f.mu.Lock()
 	was, held := f.files[file.Name()]
@@ -183,22 +217,21 @@ func (f *Folder) Get(ctx context.Context, file sounds.File) ([]byte, error) {
 		return nil, err
 	}
 	defer f.operations.Release(1)
-	audio, err := os.ReadFile(f.path(file))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.EIO) {
-		return nil, err
-	}
+	audio, err := os.ReadFile(f.path(file, was.spare))
 	sound := file.Is(audio)
 	if sound == was.Damaged {
 		f.replace(file, was, &Copy{Damaged: !sound})
 	}
-	if !sound {
+	if err != nil && !isDamage(err) {
+		return nil, err
+	} else if !sound {
 		return nil, sounds.ErrMissing
 	}
 	return audio, nil
 }
 
-// Remove deletes a copy, unless it has been written again since Files returned it.
-func (f *Folder) Remove(ctx context.Context, file sounds.File, was Copy) error {
+// Remove gives up a copy, unless it has been written again since Files returned it.
+func (f *Folder) Remove(ctx context.Context, file sounds.File, was Copy, fate Fate) error {
 	if err := f.syncing.Acquire(ctx, maxSyncing); err != nil { // No Put runs meanwhile.
 		return err
 	}
@@ -206,14 +239,7 @@ func (f *Folder) Remove(ctx context.Context, file sounds.File, was Copy) error {
 	if !f.replace(file, was, nil) {
 		return nil
 	}
-	return removeIfThere(f.path(file))
-}
-
-func removeIfThere(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return errors.Join(f.dispose(f.path(file, false), fate), f.dispose(f.path(file, true), fate))
 }
 
 // replace changes what is known of a file, if that is still as it was.
@@ -235,6 +261,6 @@ func (f *Folder) set(file sounds.File, next *Copy) {
 	}
 	f.version++
 	if delete(f.files, name); next != nil {
-		f.files[name], f.bytes = Copy{next.Damaged, f.version}, f.bytes+int64(file.Samples)
+		f.files[name], f.bytes = Copy{next.Damaged, next.spare, f.version}, f.bytes+int64(file.Samples)
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math"
 	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"stayline/internal/base/durable/durabletest"
 	"stayline/internal/base/nettest"
@@ -74,10 +76,60 @@ func TestARemovalThatWasDecidedEarlierSparesANewCopy(t *testing.T) {
 	f := open(t, t.TempDir(), 1)
 	nettest.Must(t, f.Put(t.Context(), file, audio))
 	listed := f.Files()[file.Name()]
-	nettest.Must(t, errors.Join(f.Put(t.Context(), file, audio), f.Remove(t.Context(), file, listed)))
+	nettest.Must(t, errors.Join(f.Put(t.Context(), file, audio), f.Remove(t.Context(), file, listed, Deleted)))
 	_, err := f.Get(t.Context(), file)
-	nettest.Must(t, errors.Join(err, f.Remove(t.Context(), file, f.Files()[file.Name()])))
+	nettest.Must(t, errors.Join(err, f.Remove(t.Context(), file, f.Files()[file.Name()], Deleted)))
 	if count, size := open(t, f.dir, 1).Size(); count != 0 || size != 0 {
 		t.Errorf("%d files are left", count)
 	}
+}
+
+func TestADiskThatChunksHaveFilledTakesTheirFileAndNoOther(t *testing.T) {
+	disk := durabletest.Mount(t)
+	if disk == nil {
+		return
+	}
+	f := open(t, disk.Path+"/sounds", 1)
+	nettest.Must(t, f.Append(t.Context(), id, sounds.Chunk{Audio: audio}))
+	nettest.Must(t, f.SyncChunks(func() bool { return true }))
+	free, _, err := f.room()
+	nettest.Must(t, err)
+	f.keepFree = free - int64(len(audio))/2
+	if err := f.Put(t.Context(), sounds.NewFile(sounds.ID{Call: id.Call, Take: 1}, audio), audio); !errors.Is(err, ErrFull) {
+		t.Errorf("a file without chunks gets %v", err)
+	}
+	nettest.Must(t, f.Put(t.Context(), file, audio))
+}
+
+func TestAFileWhosePlaceIsDamagedIsKeptInAnother(t *testing.T) {
+	f := open(t, t.TempDir(), 1)
+	nettest.Must(t, f.Put(t.Context(), file, audio))
+	place := filepath.Join(f.filesDir(), file.Sum[:2])
+	nettest.Must(t, errors.Join(os.RemoveAll(place), os.WriteFile(place, nil, 0o600)))
+	if _, err := f.Get(t.Context(), file); !errors.Is(err, sounds.ErrMissing) || !f.Files()[file.Name()].Damaged {
+		t.Fatalf("it does not count as damaged: %v", err)
+	}
+	nettest.Must(t, f.Put(t.Context(), file, audio))
+	f = open(t, f.dir, 1)
+	_, err := f.Get(t.Context(), file)
+	nettest.Must(t, errors.Join(err, f.Remove(t.Context(), file, f.Files()[file.Name()], Deleted)))
+	if count, _ := open(t, f.dir, 1).Size(); count != 0 {
+		t.Error("it outlasts its deletion")
+	}
+}
+
+func TestChunksWaitsForAnAppendThatTheDiskHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, read := open(t, t.TempDir(), 1), make(chan int)
+		end := f.beginAppend(id)
+		go func() {
+			chunks, _ := f.Chunks(t.Context(), id)
+			read <- len(chunks)
+		}()
+		synctest.Wait()
+		nettest.Must(t, f.Append(t.Context(), id, sounds.Chunk{Audio: audio}))
+		if end(); <-read != 1 {
+			t.Error("it has answered without the chunk")
+		}
+	})
 }

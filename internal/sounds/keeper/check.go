@@ -3,7 +3,6 @@ package keeper
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -70,8 +69,8 @@ func (k *Keeper) check(ctx context.Context) error {
 	for name := range folder.Files() {
 		began := time.Now()
 		file, _ := sounds.ParseName(name)
-		if _, err := folder.Get(ctx, file); err != nil && !errors.Is(err, sounds.ErrMissing) {
-			return err
+		if _, _ = folder.Get(ctx, file); ctx.Err() != nil { // The folder notes a copy that it cannot read.
+			return ctx.Err()
 		}
 		took += time.Since(began)
 		if wanted, _ := k.checks.due(); wanted != removal || removal == "" && !rest() {

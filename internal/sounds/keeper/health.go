@@ -24,6 +24,8 @@ const (
 	behind      trouble.Kind = "sounds_behind"
 	lost        trouble.Kind = "sounds_lost"
 	bucketFails trouble.Kind = "sounds_s3"
+	unknown     trouble.Kind = "sounds_unknown"
+	setAside    trouble.Kind = "sounds_aside"
 )
 
 const (
@@ -93,6 +95,9 @@ func (k *Keeper) tendDisk(context.Context) (err error) {
 		}
 		k.open.Store(folder)
 	}
+	if folder.HasAside() {
+		k.Troubles.Raise(setAside, fmt.Sprintf("%s has sound that the store no longer knew after a force or a start from an old disk", folder.AsideDir()))
+	}
 	room, err := folder.Probe()
 	if errors.Is(err, fs.ErrNotExist) {
 		k.open.Store(nil)
@@ -116,8 +121,13 @@ func (k *Keeper) syncChunks(ctx context.Context) error {
 
 // anyNamed reports whether the cluster has any sound at all.
 func (k *Keeper) anyNamed(ctx context.Context) (bool, error) {
-	page, err := ledger.Get(ctx, k.Ledger, &ledger.ListNotes{Prefix: sounds.FilePrefix, Limit: 1}) // Every level serves this one.
-	return len(page.Notes) > 0, err
+	for _, prefix := range []string{sounds.DraftPrefix, sounds.FilePrefix} { // A file takes the place of its draft.
+		page, err := ledger.Get(ctx, k.Ledger, &ledger.ListNotes{Prefix: prefix, Limit: 1}) // Every level serves this one.
+		if err != nil || len(page.Notes) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // watcher shows how the member stands, and keeps sounds.UnavailableKey if it leads.
@@ -132,7 +142,7 @@ func (w *watcher) round(ctx context.Context) error {
 	}
 	noted, err := w.Copy.Find(ctx, notes.Named(sounds.UnavailableKey))
 	refusing := len(noted.Notes) > 0
-	if w.show(ctx, refusing); err != nil || !w.Leads() {
+	if w.show(refusing); err != nil || !w.Leads() {
 		return err
 	}
 	if w.short++; w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return s.Takes }) {
@@ -148,13 +158,10 @@ func (w *watcher) round(ctx context.Context) error {
 	default:
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
-	_, err = ledger.Notebook{Log: w.Ledger}.Commit(ctx, notes.Txn{Put: []notes.Note{note}}) // The next round undoes a late repeat.
-	return err
+	return w.commit(ctx, []notes.Txn{{Put: []notes.Note{note}}}) // The next round undoes a late repeat.
 }
 
-func (w *watcher) show(ctx context.Context, refusing bool) {
+func (w *watcher) show(refusing bool) {
 	if unavailable.Set(0); refusing {
 		unavailable.Set(1)
 	}
@@ -166,10 +173,11 @@ func (w *watcher) show(ctx context.Context, refusing bool) {
 	missing, gone, overdue := w.standing.counts()
 	missingFiles.Set(float64(missing))
 	lostFiles.Set(float64(gone))
-	if used, _ := w.Copy.Find(ctx, notes.Named(sounds.ChangesKey)); len(used.Notes) == 0 {
-		return // A cluster without voicemail may well have a small disk.
-	}
-	if problem := w.health.problem(); problem != nil && !errors.Is(problem, errNotOpen) {
+	switch problem := w.health.problem(); {
+	case problem == nil, errors.Is(problem, errNotOpen):
+	case errors.Is(problem, disk.ErrFull) && !w.hasNotes(sounds.ChangesKey, sounds.DraftPrefix) && !w.Wanted():
+		// A cluster that keeps no sound may well have a small disk.
+	default:
 		w.Troubles.Raise(diskUnfit, fmt.Sprintf("%s takes no new messages: %v", w.Dir, problem))
 	}
 	if overdue {

@@ -19,6 +19,7 @@ import (
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/bucket"
 	"stayline/internal/sounds/client"
@@ -43,7 +44,9 @@ type Config struct {
 	Ledger   replica.Log
 	Copy     ledger.Copy
 	// Leads reports whether this member leads the store. Nothing is harmed if two think so.
-	Leads    func() bool
+	Leads func() bool
+	// Wanted reports whether anything is provisioned that would store sound.
+	Wanted   func() bool
 	Troubles *trouble.Board
 	Log      *slog.Logger
 }
@@ -58,6 +61,7 @@ type Keeper struct {
 	health   health
 	standing standing
 	checks   checks
+	gathered atomic.Pointer[occasion] // The last for which the member has copied the drafts' chunks.
 }
 
 // opened is the folder of one ledger. Its files mean nothing to any other, which so neither uses nor deletes them.
@@ -71,15 +75,18 @@ var errNotOpen = errors.New("the member has not opened its folder of sound")
 // Start runs the keeper until ctx ends or Close is called. It does not wait for the disk.
 func Start(ctx context.Context, cfg Config) *Keeper {
 	k := &Keeper{Config: cfg}
+	k.gathered.Store(&occasion{})
 	ctx, k.cancel = context.WithCancel(ctx)
 	for _, task := range []chore.Chore{
 		{Name: "sounds_disk", Every: roundEvery, Do: k.tendDisk},
 		{Name: "sounds_sync", Every: roundEvery / 5, Do: k.syncChunks},
 		{Name: "sounds_chunks", Every: time.Second, Do: k.collectChunks},
 		{Name: "sounds_repair", Every: roundEvery, Do: (&repairer{Keeper: k}).round},
+		{Name: "sounds_gather", Every: roundEvery, Do: (&gatherer{Keeper: k}).round},
 		{Name: "sounds_check", Every: roundEvery, Do: k.check},
 		{Name: "sounds_watch", Every: time.Second, Do: (&watcher{Keeper: k}).round},
 		{Name: "sounds_s3", Every: roundEvery, Do: (&mover{Keeper: k}).round},
+		{Name: "sounds_s3_probe", Every: probeBucketEvery, Do: k.probeBucket},
 	} {
 		k.tasks.Go(func() { task.Repeat(ctx, cfg.Log) })
 	}
@@ -110,6 +117,12 @@ func (k *Keeper) founding() (name string) {
 	return name
 }
 
+// reached reports whether the member's ledger is at a level.
+func (k *Keeper) reached(wanted level.Level) (is bool) {
+	_ = k.Copy.Look(func(s *ledger.State) { is = s.Level() >= wanted }) // One that is not open is at none.
+	return is
+}
+
 // current returns the ledger as of now, if the folder is its own.
 func (k *Keeper) current(ctx context.Context, folder *opened) (ledger.Copy, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
@@ -128,8 +141,13 @@ func (k *Keeper) Serve(mux *http.ServeMux) {
 		return client.Done{}, f.Append(ctx, a.ID, a.Chunk)
 	}))
 	client.AskChunks.Serve(mux, inFolder(k, func(ctx context.Context, f *opened, id sounds.ID) (client.Recorded, error) {
+		partial := k.partial()
 		chunks, err := f.Chunks(ctx, id)
-		return client.Recorded{Chunks: chunks}, err
+		return client.Recorded{Chunks: chunks, Partial: partial}, err
+	}))
+	client.AskOthers.Serve(mux, inFolder(k, func(ctx context.Context, f *opened, has client.Having) (client.Recorded, error) {
+		chunks, err := f.Chunks(ctx, has.ID)
+		return client.Recorded{Chunks: has.Add(chunks)}, err
 	}))
 	client.AskPut.ServeUpTo(mux, sounds.MaxSamples+1<<10, inFolder(k, func(ctx context.Context, f *opened, p client.Putting) (client.Done, error) {
 		return client.Done{}, f.Put(ctx, p.File, p.Audio)
@@ -137,7 +155,8 @@ func (k *Keeper) Serve(mux *http.ServeMux) {
 	client.AskGet.Serve(mux, inFolder(k, k.get))
 	client.AskStanding.Serve(mux, func(_ context.Context, asked client.Inquiry) (client.Standing, error) {
 		checked, passed := k.checks.passedFor(asked.Removal)
-		return client.Standing{Takes: k.health.problem() == nil, Whole: passed && k.standing.wholeSince(checked)}, nil
+		whole := passed && k.standing.wholeSince(k.open.Load(), checked) && *k.gathered.Load() == occasion{k.membership(), checked}
+		return client.Standing{Takes: k.health.problem() == nil, Whole: whole}, nil
 	})
 }
 
@@ -153,16 +172,19 @@ func inFolder[R, A any](k *Keeper, answer func(context.Context, *opened, R) (A, 
 
 func (k *Keeper) get(ctx context.Context, folder *opened, asked client.Getting) (client.Got, error) {
 	audio, err := folder.Get(ctx, asked.File)
-	if errors.Is(err, sounds.ErrMissing) {
-		audio, err = k.getMoved(ctx, folder, asked.File)
+	if !errors.Is(err, sounds.ErrMissing) {
+		return client.Got{Audio: audio}, err
 	}
-	if errors.Is(err, sounds.ErrMissing) {
-		err = nil
+	page, err := k.Copy.Find(ctx, notes.Named(sounds.FilePrefix+asked.File.Name()))
+	got := client.Got{Moved: len(page.Notes) > 0 && sounds.Entry(page.Notes[0].Value).InBucket()}
+	if got.Moved && !asked.Near {
+		got.Audio, err = k.getMoved(ctx, folder, asked.File)
 	}
-	return client.Got{Audio: audio}, err
+	return got, err
 }
 
-// HeldBy returns an error unless a majority of these members have just checked that they hold every file.
+// HeldBy returns an error unless a majority of these members have just checked that they hold every file,
+// and what calls in progress have stored.
 func (k *Keeper) HeldBy(ctx context.Context, members []cluster.Member) error {
 	if named, err := k.anyNamed(ctx); !named {
 		return err

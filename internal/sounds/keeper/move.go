@@ -1,18 +1,18 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"stayline/internal/base/chore"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/sounds"
+	"stayline/internal/sounds/bucket"
 )
 
 const (
@@ -22,85 +22,82 @@ const (
 	moveBatch, requestsAtOnce = 64, 8
 )
 
-var errNoBucket = errors.New("files have been moved to S3, but this member has no sounds.s3 in its configuration")
-
-// getMoved fetches a file that the member's ledger has in S3.
-func (k *Keeper) getMoved(ctx context.Context, folder *opened, file sounds.File) ([]byte, error) {
-	page, err := k.Copy.Find(ctx, notes.Named(sounds.FilePrefix+file.Name()))
-	switch {
-	case err != nil:
-		return nil, err
-	case len(page.Notes) == 0 || !sounds.Entry(page.Notes[0].Value).InBucket():
-		return nil, sounds.ErrMissing
-	case k.Bucket == nil:
-		k.Troubles.Raise(bucketFails, errNoBucket.Error())
-		return nil, errNoBucket
-	}
-	return k.Bucket.In(folder.founding).Get(ctx, file)
-}
-
 // mover brings the bucket in line with the ledger, while the member leads. A file stays on the members until the ledger
 // says that it is in the bucket, so S3 may be down for as long as their disks have room.
 type mover struct {
 	*Keeper
 	folder   *opened
 	objects  map[string]bool // Nil until they are listed.
+	own      map[string]bool // See readOwn.
 	listedAt time.Time
-	changes  int64 // As of the last round that left nothing to do, or -1.
-	absent   int   // The files that the ledger has in the bucket, and that are not there.
+	settled  progress        // As of the last round that left nothing to do.
+	absent   int             // The files that the ledger has in the bucket, and that are not there.
+	strays   map[string]bool // The objects that this ledger knows nothing of.
+}
+
+// progress changes whenever the mover may have something new to do.
+type progress struct {
+	listedAt time.Time
+	changes  int64
+	version  uint64 // The folder's.
+	noting   bool   // The ledger can say which objects are its own.
 }
 
 func (m *mover) round(ctx context.Context) error {
 	folder := m.open.Load()
-	if m.Bucket == nil || folder == nil || !m.Leads() {
-		m.objects = nil
+	if m.Bucket == nil || folder == nil || folder != m.folder || !m.Leads() {
+		*m = mover{Keeper: m.Keeper, folder: folder}
 		waitingFiles.Set(0)
 		return nil
 	}
-	err := m.reconcile(ctx, folder)
-	if err != nil && ctx.Err() == nil {
-		m.Troubles.Raise(bucketFails, fmt.Sprintf("sound files stay on the members, and those in S3 may not play: %v", err))
-	} else if m.absent > 0 {
+	err := m.noteBucket(ctx, m.reconcile(ctx))
+	if err == nil && m.absent > 0 {
 		m.Troubles.Raise(lost, fmt.Sprintf("%d sound files are gone from S3", m.absent))
+	}
+	if len(m.strays) > 0 {
+		m.Troubles.Raise(unknown, fmt.Sprintf("S3 has %d sound files that the store knows nothing of; the log names them", len(m.strays)))
 	}
 	return err
 }
 
-func (m *mover) reconcile(ctx context.Context, folder *opened) (err error) {
-	bucket := m.Bucket.In(folder.founding)
+func (m *mover) bucket() bucket.Bucket { return m.Bucket.In(m.folder.founding) }
+
+func (m *mover) reconcile(ctx context.Context) error {
 	// What seems absent may be an upload of the last leader's that ended after the listing.
-	if age := time.Since(m.listedAt); m.objects == nil || folder != m.folder || age > listEvery || m.absent > 0 && age > time.Minute {
-		if m.objects, err = bucket.List(ctx); err != nil {
+	if age := time.Since(m.listedAt); m.objects == nil || age > listEvery || m.absent+len(m.strays) > 0 && age > time.Minute {
+		listed, err := m.bucket().List(ctx)
+		if err != nil {
 			return err
 		}
-		m.folder, m.listedAt, m.changes = folder, time.Now(), -1
+		m.objects, m.listedAt = listed, time.Now()
 	}
-	changes, rest := m.Keeper.changes(ctx), chore.Share(ctx, 10)
-	if changes == m.changes {
+	now, rest := progress{m.listedAt, m.changes(ctx), m.folder.Version(), m.noting()}, chore.Share(ctx, 10)
+	if now == m.settled {
 		return nil
 	}
-	wanted, err := m.readNamed(ctx, folder)
+	wanted, err := m.readOwn(ctx)
 	if err != nil {
 		return err
 	}
 	waiting, unwanted := m.compare(wanted)
 	rest()
-	if err := inParallel(unwanted, func(_ int, file sounds.File) error { return bucket.Remove(ctx, file) }); err != nil {
-		return err
+	err = cmp.Or(
+		m.inBatches(ctx, unwanted, m.bucket().Remove, func(file sounds.File) []notes.Txn {
+			delete(m.objects, file.Name())
+			return m.disown(file.Name())
+		}),
+		m.inBatches(ctx, waiting, m.upload, func(file sounds.File) []notes.Txn {
+			m.objects[file.Name()] = true
+			waitingFiles.Dec()
+			return []notes.Txn{sounds.Moved(file, wanted.files[file.Name()])}
+		}))
+	if err == nil && m.Leads() {
+		m.settled = now
 	}
-	for _, file := range unwanted {
-		delete(m.objects, file.Name())
-	}
-	for batch := range slices.Chunk(waiting, moveBatch) {
-		if err := m.move(ctx, batch, wanted); err != nil || !m.Leads() {
-			return err
-		}
-	}
-	m.changes = changes
-	return nil
+	return err
 }
 
-// compare returns the files that are still to be moved, and the objects that nothing names.
+// compare returns the files that are still to be moved, and those whose deletion has been asked for.
 func (m *mover) compare(wanted named) (waiting, unwanted []sounds.File) {
 	m.absent = 0
 	for name, entry := range wanted.files {
@@ -111,52 +108,79 @@ func (m *mover) compare(wanted named) (waiting, unwanted []sounds.File) {
 			m.absent++
 		}
 	}
-	for name := range m.objects {
+	for name := range m.own {
 		if wanted.files[name] == nil {
 			file, _ := sounds.ParseName(name)
 			unwanted = append(unwanted, file)
 		}
 	}
+	strays := map[string]bool{}
+	for name := range m.objects {
+		if m.own[name] {
+			continue
+		}
+		if strays[name] = true; !m.strays[name] {
+			m.Log.Warn("S3 has a sound file that the store knows nothing of, and it is left there", "file", name)
+		}
+	}
+	m.strays = strays
 	waitingFiles.Set(float64(len(waiting)))
 	return waiting, unwanted
 }
 
-func (m *mover) move(ctx context.Context, batch []sounds.File, wanted named) error {
-	uploaded := make([]bool, len(batch))
-	failure := inParallel(batch, func(i int, file sounds.File) error {
-		audio, err := m.folder.Get(ctx, file)
-		if err != nil {
-			audio, err = m.Client.Load(ctx, file)
+// inBatches asks something of S3 for each file, and commits what done returns for those that succeed. A file that fails
+// stops no other, unless S3 is down or refuses a whole batch.
+func (m *mover) inBatches(ctx context.Context, files []sounds.File, do func(context.Context, sounds.File) error, done func(sounds.File) []notes.Txn) (failure error) {
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	for batch := range slices.Chunk(files, moveBatch) {
+		failures := make(chan error, len(batch))
+		succeeded, _ := inParallel(batch, requestsAtOnce, func(file sounds.File) error {
+			err := do(asking, file)
+			if err != nil && !errors.Is(err, sounds.ErrMissing) { // That one was deleted meanwhile, or the repairer reports it.
+				if failures <- err; m.bucket().Probe(asking) != nil {
+					stop()
+				}
+			}
+			return err
+		})
+		close(failures)
+		allFailed := len(failures) == moveBatch
+		var txns []notes.Txn
+		for _, file := range succeeded {
+			txns = append(txns, done(file)...)
 		}
-		if errors.Is(err, sounds.ErrMissing) { // It was deleted meanwhile, or the repairer reports it.
-			return nil
-		} else if err == nil {
-			err = m.Bucket.In(m.folder.founding).Put(ctx, file, audio)
+		failure = cmp.Or(failure, <-failures)
+		if err := m.commit(ctx, txns); err != nil || allFailed || asking.Err() != nil || !m.Leads() {
+			return cmp.Or(failure, err)
 		}
-		uploaded[i] = err == nil
+	}
+	return failure
+}
+
+// upload returns nil once the bucket has a sound copy. It may have the only one, if a force has taken the ledger back.
+func (m *mover) upload(ctx context.Context, file sounds.File) error {
+	audio, err := m.folder.Get(ctx, file)
+	if err != nil && m.objects[file.Name()] {
+		if _, err = m.bucket().Get(ctx, file); !errors.Is(err, sounds.ErrMissing) {
+			return err
+		}
+	}
+	if err != nil {
+		audio, err = m.loadFromOthers(ctx, file)
+	}
+	if err != nil {
 		return err
-	})
-	var txns []notes.Txn
-	for i, file := range batch {
-		if uploaded[i] {
-			m.objects[file.Name()], txns = true, append(txns, sounds.Moved(file, wanted.files[file.Name()]))
-		}
+	}
+	return m.bucket().Put(ctx, file, audio)
+}
+
+func (k *Keeper) commit(ctx context.Context, txns []notes.Txn) error {
+	if len(txns) == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
-	_, err := ledger.Notebook{Log: m.Ledger}.Commit(ctx, txns...)
-	waitingFiles.Sub(float64(len(txns)))
-	return errors.Join(failure, err)
-}
-
-// inParallel begins no more after a failure.
-func inParallel(all []sounds.File, do func(int, sounds.File) error) error {
-	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(requestsAtOnce)
-	for i, file := range all {
-		if failed.Err() == nil {
-			group.Go(func() error { return do(i, file) })
-		}
-	}
-	return group.Wait()
+	_, err := ledger.Notebook{Log: k.Ledger}.Commit(ctx, txns...)
+	return err
 }

@@ -29,8 +29,9 @@ const (
 
 // named is what the ledger wants kept.
 type named struct {
-	drafts drafts
-	files  map[string]sounds.Entry
+	drafts  drafts
+	files   map[string]sounds.Entry
+	history disk.History
 }
 
 type drafts map[sounds.ID]bool
@@ -66,35 +67,14 @@ func (k *Keeper) readNamed(ctx context.Context, folder *opened) (n named, _ erro
 		}
 		n.files[strings.TrimPrefix(note.Key, sounds.FilePrefix)] = note.Value
 	}
-	return n, nil
+	n.history, err = historyOf(current)
+	return n, err
 }
 
 // changes is the member's count of the changes to the files' notes.
 func (k *Keeper) changes(ctx context.Context) int64 {
 	page, _ := k.Copy.Find(ctx, notes.Named(sounds.ChangesKey)) // If it fails, so does the round.
 	return notes.Count(page.Value(sounds.ChangesKey))
-}
-
-func (k *Keeper) collectChunks(ctx context.Context) error {
-	folder := k.open.Load()
-	if folder == nil {
-		return nil
-	}
-	ids, err := folder.Recordings()
-	if err != nil || len(ids) == 0 {
-		return err
-	}
-	current, err := k.current(ctx, folder)
-	if err != nil {
-		return err
-	}
-	drafts, err := readDrafts(ctx, current)
-	for _, id := range ids {
-		if err == nil && !drafts.cover(id) {
-			err = folder.RemoveChunks(id)
-		}
-	}
-	return err
 }
 
 // repairer brings the folder in line with the ledger.
@@ -123,14 +103,14 @@ func (r *repairer) round(ctx context.Context) error {
 	if now == r.last && (r.retryAt.IsZero() || began.Before(r.retryAt)) {
 		return nil
 	}
-	held := folder.Files()
+	held := list(folder)
 	wanted, err := r.readNamed(ctx, folder)
 	if err != nil {
 		return err
 	}
 	var missing []sounds.File
 	for name, entry := range wanted.files {
-		if c, has := held[name]; !entry.InBucket() && (!has || c.Damaged) {
+		if c, has := held.files[name]; !entry.InBucket() && (!has || c.Damaged) {
 			file, _ := sounds.ParseName(name)
 			missing = append(missing, file)
 		}
@@ -141,28 +121,11 @@ func (r *repairer) round(ctx context.Context) error {
 	}
 	undecided, removeErr := r.collect(ctx, folder, held, wanted) // First, since it makes room.
 	gone, copyErr := r.copyAll(ctx, folder, missing)
-	r.standing.finished(began, gone, copyErr == nil)
+	r.standing.finished(folder, began, gone, copyErr == nil)
 	if r.last, r.retryAt = now, (time.Time{}); undecided || gone > 0 || removeErr != nil || copyErr != nil {
 		r.retryAt = time.Now().Add(retryEvery)
 	}
 	return errors.Join(removeErr, copyErr)
-}
-
-// collect deletes the copies that are not wanted, and reports whether any stays only because of its draft.
-func (r *repairer) collect(ctx context.Context, folder *opened, held map[string]disk.Copy, wanted named) (undecided bool, _ error) {
-	rest := chore.Share(ctx, 2) // A tenant may leave with all of them.
-	for name, c := range held {
-		entry := wanted.files[name]
-		if entry != nil && !entry.InBucket() {
-			continue
-		}
-		if file, _ := sounds.ParseName(name); entry == nil && wanted.drafts.cover(file.ID) {
-			undecided = true
-		} else if err := folder.Remove(ctx, file, c); err != nil || !rest() {
-			return undecided, cmp.Or(err, ctx.Err())
-		}
-	}
-	return undecided, nil
 }
 
 // copyAll returns how many of the files no live member has.
@@ -200,17 +163,30 @@ func (r *repairer) copyAll(ctx context.Context, folder *opened, missing []sounds
 
 var errAlone = errors.New("no majority of members is alive to copy sound files from")
 
+// others returns the other live members, if they and this one are a majority.
+func (k *Keeper) others() ([]cluster.Member, error) {
+	listed := k.Client.Members()
+	others := slices.DeleteFunc(slices.Clone(listed), func(m cluster.Member) bool { return m == k.Self || !k.Client.Alive(m) })
+	if len(listed) == 0 || len(others)+1 < store.Majority(len(listed)) {
+		return nil, errAlone
+	}
+	return others, nil
+}
+
+func (k *Keeper) loadFromOthers(ctx context.Context, file sounds.File) ([]byte, error) {
+	others, err := k.others()
+	if err != nil {
+		return nil, err
+	}
+	return k.Client.LoadFrom(ctx, others, file)
+}
+
 // copy returns sounds.ErrMissing if the file is still wanted, and the live members are a majority and all lack it.
 func (r *repairer) copy(ctx context.Context, folder *opened, file sounds.File) error {
 	if _, err := folder.Get(ctx, file); err == nil { // It has arrived since the folder was listed.
 		return nil
 	}
-	listed := r.Client.Members()
-	others := slices.DeleteFunc(slices.Clone(listed), func(m cluster.Member) bool { return m == r.Self || !r.Client.Alive(m) })
-	if len(listed) == 0 || len(others)+1 < store.Majority(len(listed)) {
-		return errAlone
-	}
-	audio, err := r.Client.LoadFrom(ctx, others, file)
+	audio, err := r.loadFromOthers(ctx, file)
 	if errors.Is(err, sounds.ErrMissing) {
 		if page, unread := (ledger.Notebook{Log: r.Ledger}).Find(ctx, notes.Named(sounds.FilePrefix+file.Name())); len(page.Notes) == 0 {
 			return unread // Without an error, it was deleted meanwhile.

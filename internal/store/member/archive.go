@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -30,7 +29,8 @@ type Archive interface {
 }
 
 const (
-	// askLacks is answered by Archive.Lacks, or by Member.LacksRecords if it is asked for an operator.
+	// askLacks is answered by Member.LacksRecords if it is asked for an operator. A leader of level 2 also asks it
+	// before it lets a learner vote, which nothing in the archive may hold up.
 	askLacks      probe.Method[lacksQuestion, string] = "/member/lacks"
 	lacksPatience                                     = time.Second
 )
@@ -45,7 +45,7 @@ func (m *Member) serveArchive(mux *http.ServeMux) {
 		if asked.Operator {
 			return m.LacksRecords(), nil
 		}
-		return m.archive.Lacks(), nil
+		return "", nil
 	})
 }
 
@@ -59,23 +59,14 @@ func (m *Member) LacksRecords() string {
 }
 
 // lacksAt asks another member. One that keeps no archive lacks nothing.
-func lacksAt(ctx context.Context, client *probe.Client, member cluster.Member, question lacksQuestion) string {
+func lacksAt(ctx context.Context, client *probe.Client, member cluster.Member) string {
 	ctx, cancel := context.WithTimeout(ctx, lacksPatience)
 	defer cancel()
-	reason, err := askLacks.Call(ctx, client, member.Endpoint, question)
+	reason, err := askLacks.Call(ctx, client, member.Endpoint, lacksQuestion{Operator: true})
 	if err != nil && !errors.Is(err, probe.ErrUnknownMethod) {
 		return "it does not answer"
 	}
 	return reason
-}
-
-// promoteIfWhole keeps a learner from voting until it holds the call records. Whoever replaces disks in turn
-// goes on to the next when this one votes.
-func (m *supervisor) promoteIfWhole(ctx context.Context, r server, s seat) error {
-	if reason := lacksAt(ctx, m.client.Probe(), s.Member, lacksQuestion{}); reason != "" {
-		return fmt.Errorf("%s does not hold every call record: %s", s.Member.Name, reason)
-	}
-	return r.promote(ctx, s)
 }
 
 // noteArchives asks the members that are up what they lack.
@@ -84,7 +75,7 @@ func (o Operator) noteArchives(ctx context.Context, states []State) {
 	for i, state := range states {
 		if state.Role != Down && state.Role != Leaving {
 			asking.Go(func() {
-				states[i].LacksRecords = lacksAt(ctx, o.Client.Probe(), cluster.Member{Name: state.Name, Endpoint: state.Endpoint}, lacksQuestion{Operator: true})
+				states[i].LacksRecords = lacksAt(ctx, o.Client.Probe(), cluster.Member{Name: state.Name, Endpoint: state.Endpoint})
 			})
 		}
 	}

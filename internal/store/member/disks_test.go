@@ -3,7 +3,6 @@ package member_test
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -369,15 +368,15 @@ func TestALearnersStaleLeaderDoesNotHoldUpARestart(t *testing.T) {
 	}
 	leader := s.Leader(t, s.client)
 	followers := slices.DeleteFunc([]int{1, 2, 3, 4}, func(i int) bool { return i == leader })[:2]
-	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
+	release := member.KeepLearner(s.Member(5))
 	s.Launch(5)
-	s.Archive = nil
 	storetest.Eventually(t, "it is a learner", func() bool { return strings.Contains(s.Nodes[5].Waiting(), "catching up as a learner") })
 	s.Stop(followers...)
 	time.Sleep(3 * time.Second) // The leader steps down.
 	s.Launch(followers...)
 	s.AwaitVoting(1, 2, 3, 4)
 	s.Stop(5)
+	release()
 	s.Up(5)
 	s.expectAll()
 }

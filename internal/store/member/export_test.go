@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -20,6 +21,22 @@ import (
 
 // CatchUpEntries is how far a member may be behind and need no snapshot.
 const CatchUpEntries = catchUpEntries
+
+var laggards sync.Map
+
+func init() {
+	truly := caughtUp
+	caughtUp = func(heard hearing) bool {
+		_, lags := laggards.Load(heard.Member)
+		return !lags && truly(heard)
+	}
+}
+
+// KeepLearner has a member seem to be behind in both logs until release is called.
+func KeepLearner(m cluster.Member) (release func()) {
+	laggards.Store(m, true)
+	return func() { laggards.Delete(m) }
+}
 
 // Campaign starts a pre-vote now, and reports whether the member runs.
 func (m *Member) Campaign(ctx context.Context) bool {

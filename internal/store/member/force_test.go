@@ -1,10 +1,7 @@
 package member_test
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,23 +9,11 @@ import (
 	"testing"
 
 	"stayline/internal/base/nettest"
-	"stayline/internal/cluster"
 	"stayline/internal/store"
-	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/quorum"
-	"stayline/internal/store/replica"
 	"stayline/internal/store/storetest"
 )
-
-// lacking keeps its member a learner.
-type lacking struct{}
-
-func (lacking) Serve(*http.ServeMux)                                           {}
-func (lacking) HeldBy(context.Context, []cluster.Member) error                 { return nil }
-func (lacking) Merge(context.Context, func(replica.Machine) error, bool) error { return nil }
-func (lacking) Merging(context.Context) (bool, error)                          { return false, nil }
-func (lacking) Lacks() string                                                  { return "it is copying" }
 
 func (s *site) seatsItself(i int) bool {
 	return slices.ContainsFunc(member.Seats(s.t.Context(), s.client, s.Member(i))[0], func(seat quorum.Seat) bool { return seat.Member == s.Member(i) })
@@ -39,9 +24,8 @@ func TestALearnerCanBeForced(t *testing.T) {
 	s.write()
 	s.Stop(3)
 	s.Wipe(t, 3)
-	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
+	t.Cleanup(member.KeepLearner(s.Member(3)))
 	s.Launch(3)
-	s.Archive = nil
 	storetest.Eventually(t, "it has both logs", func() bool {
 		seats := member.Seats(t.Context(), s.client, s.Member(3))
 		return len(seats[1]) == 3 && s.seatsItself(3) // Its name comes through the log.
@@ -68,7 +52,7 @@ func TestALearnerThatHasALeaderKeepsNoOrderToForce(t *testing.T) {
 	s.Wipe(t, 3)
 	nettest.Must(t, os.MkdirAll(filepath.Join(s.DataDir(3), "store"), 0o700))
 	nettest.Must(t, member.Force(s.DataDir(3)))
-	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
+	t.Cleanup(member.KeepLearner(s.Member(3)))
 	s.Launch(3)
 	storetest.Eventually(t, "it has joined", func() bool { return s.seatsItself(3) })
 	if s.ordered(3) {

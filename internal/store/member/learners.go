@@ -40,7 +40,11 @@ func (m *supervisor) reconcile(ctx context.Context, r server, step func(context.
 	}
 }
 
-// tendLearner promotes a learner that may vote and has caught up, and frees the seat of one that has gone.
+// caughtUp takes a learner's own word: Raft knows what it has stored, but not what it has applied.
+var caughtUp = func(heard hearing) bool { return heard.Last.Index+maxLag > heard.ownIndex }
+
+// tendLearner promotes a learner that may vote and has caught up, and frees the seat of one that has gone. It does not wait
+// for the learner's archive, which may take hours to copy. Whatever relies on that asks for it, and never counts votes.
 func (m *supervisor) tendLearner(ctx context.Context, r server, s seat, mayVote bool, lastHeard learners) error {
 	heard, alive := m.peers.heardWithin(s, recently)
 	if _, known := lastHeard[s.ID]; alive || !known {
@@ -49,9 +53,8 @@ func (m *supervisor) tendLearner(ctx context.Context, r server, s seat, mayVote 
 	switch {
 	case time.Since(lastHeard[s.ID]) > learnerPatience:
 		return m.unseat(ctx, r, s)
-	// Its own word is needed too: Raft knows what a learner has stored, but not what it has applied.
-	case alive && mayVote && heard.Last.Index+maxLag > heard.ownIndex:
-		return m.promoteIfWhole(ctx, r, s)
+	case alive && mayVote && caughtUp(heard):
+		return r.promote(ctx, s)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package member_test
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/nettest"
-	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/storetest"
 )
@@ -64,7 +62,8 @@ func TestMembersThatCannotReachEachOtherDoNotCountInARemoval(t *testing.T) {
 
 func TestAMemberThatIsStuckInJoiningCanBeRemoved(t *testing.T) {
 	s := newSite(t, 3)
-	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
+	s.Archive = lackingArchive
+	t.Cleanup(member.KeepLearner(s.Member(4)))
 	s.Launch(4)
 	storetest.Eventually(t, "it has joined both logs", func() bool { return s.seatsItself(4) && s.Nodes[4].Follows() })
 	nettest.Must(t, s.operator().Retire(t.Context(), s.Member(4).Name))

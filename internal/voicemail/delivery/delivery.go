@@ -58,8 +58,8 @@ func Run(ctx context.Context, cfg Config) {
 	defer tasks.Wait()
 	for _, task := range []chore.Chore{
 		{Name: "voicemail_deliver", Every: pollEvery, Do: (&deliverer{Config: cfg, tasks: &tasks}).round},
-		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{cfg}).sender().round},
-		{Name: "recording_webhook", Every: pollEvery, Do: cfg.hooks().round},
+		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{cfg}).sender(&tasks).round},
+		{Name: "recording_webhook", Every: pollEvery, Do: cfg.hooks(&tasks).round},
 		{Name: "events_expire", Every: expireEvery, Do: cfg.forget},
 		{Name: "voicemail_expire", Every: time.Second, Do: (&expirer{Config: cfg}).round},
 	} {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -17,8 +18,6 @@ import (
 )
 
 const (
-	// settleTime is how long a recording must stay the same after its call has ended. Its last chunk may be on the way.
-	settleTime = time.Second
 	// leadersTurn is how long the other members leave a draft to the leader.
 	leadersTurn = 5 * time.Second
 	// uploadTime is longer than the API lets any request take.
@@ -37,62 +36,73 @@ type deliverer struct {
 	ended map[sounds.ID]time.Time // When each was first seen so.
 	seals chan struct{}
 
-	mu      sync.Mutex
-	closing map[sounds.ID]bool
-	failure error // The last.
+	// cramped is held while a recording of several parts is finished on full disks.
+	cramped sync.Mutex
+
+	mu       sync.Mutex
+	closing  map[sounds.ID]bool
+	failures map[sounds.ID]error // The last of each.
 }
 
 func (d *deliverer) round(ctx context.Context) error {
 	if d.seals == nil {
-		d.seals, d.closing = make(chan struct{}, sealsAtOnce), map[sounds.ID]bool{}
+		d.seals, d.closing, d.failures = make(chan struct{}, sealsAtOnce), map[sounds.ID]bool{}, map[sounds.ID]error{}
 	}
-	ended, overdue := map[sounds.ID]time.Time{}, 0
+	ended := map[sounds.ID]time.Time{}
 	for note, err := range ledger.EachNote(ctx, d.Copy, sounds.DraftPrefix) {
 		if err != nil {
 			return err
 		}
 		draft := d.read(note)
-		if draft == nil || !d.abandoned(*draft) {
+		if !d.abandoned(draft) {
 			continue
 		}
-		since, known := d.ended[draft.ID]
-		if !known {
-			since = time.Now()
-		}
-		if ended[draft.ID] = since; time.Since(since) > overdueTime {
-			overdue++
-		}
-		if d.Leads() || time.Since(since) > leadersTurn {
-			d.begin(ctx, *draft)
+		since := cmp.Or(d.ended[draft.ID], time.Now())
+		if ended[draft.ID] = since; d.Leads() || time.Since(since) > leadersTurn {
+			d.begin(ctx, draft, since)
 		}
 	}
 	d.ended = ended
 	waitingDrafts.Set(float64(len(ended)))
+	return d.report()
+}
+
+// report raises a trouble if drafts are overdue and have failed.
+func (d *deliverer) report() (failure error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if overdue == 0 || d.failure == nil {
-		return nil
+	overdue := 0
+	for id, err := range d.failures {
+		if since, waits := d.ended[id]; !waits {
+			delete(d.failures, id)
+		} else if err != nil && time.Since(since) > overdueTime {
+			overdue, failure = overdue+1, err
+		}
 	}
-	d.Troubles.Raise(undelivered, fmt.Sprintf("%d messages or recordings wait to be stored: %v", overdue, d.failure))
-	return d.failure
+	if overdue > 0 {
+		d.Troubles.Raise(undelivered, fmt.Sprintf("%d messages or recordings wait to be stored: %v", overdue, failure))
+	}
+	return failure
 }
 
 // anyDraft is a mailbox's or a recorded call's.
 type anyDraft struct {
 	ID         sounds.ID
 	uploadedAt time.Time // Zero if its sound comes from a call.
-	close      func(context.Context) error
+	// close is told when the call was seen to have ended.
+	close func(ctx context.Context, since time.Time) error
 }
 
-func (d *deliverer) read(note notes.Note) *anyDraft {
-	if id, _ := sounds.ParseID(strings.TrimPrefix(note.Key, sounds.DraftPrefix)); recording.IsDraft(note) {
-		return &anyDraft{ID: id, close: func(ctx context.Context) error { return d.finish(ctx, note.Key) }}
+func (d *deliverer) read(note notes.Note) anyDraft {
+	id, _ := sounds.ParseID(strings.TrimPrefix(note.Key, sounds.DraftPrefix))
+	if recording.IsDraft(note) {
+		return anyDraft{ID: id, close: func(ctx context.Context, since time.Time) error { return d.finish(ctx, note.Key, since) }}
 	}
 	draft := mailbox.ReadDraft(note)
 	if draft == nil {
-		return nil
+		return anyDraft{ID: id, close: func(context.Context, time.Time) error { return unreadable(note.Key) }}
 	}
-	read := &anyDraft{ID: draft.ID, close: func(ctx context.Context) error { return d.close(ctx, *draft) }}
+	read := anyDraft{ID: id, close: func(ctx context.Context, since time.Time) error { return d.close(ctx, *draft, since) }}
 	if draft.Upload {
 		read.uploadedAt = draft.At
 	}
@@ -111,7 +121,7 @@ func (d *deliverer) abandoned(draft anyDraft) (gone bool) {
 	return gone
 }
 
-func (d *deliverer) begin(ctx context.Context, draft anyDraft) {
+func (d *deliverer) begin(ctx context.Context, draft anyDraft, since time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closing[draft.ID] || len(d.closing) == draftsAtOnce {
@@ -119,25 +129,23 @@ func (d *deliverer) begin(ctx context.Context, draft anyDraft) {
 	}
 	d.closing[draft.ID] = true
 	d.tasks.Go(func() {
-		err := draft.close(ctx)
+		err := d.guard(func() error { return draft.close(ctx, since) })
 		if err != nil {
 			clock.Pause(ctx, settleTime)
 		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(d.closing, draft.ID)
-		d.failure = err
+		d.failures[draft.ID] = err
 	})
 }
 
-func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
+func (d *deliverer) close(ctx context.Context, draft mailbox.Draft, since time.Time) error {
 	var file sounds.File
 	if !draft.Greeting && !draft.Upload {
 		var err error
-		file, err = d.seal(ctx, draft.ID, true, func() ([]byte, error) {
-			chunks, err := d.Recordings.Chunks(ctx, draft.ID)
-			return sounds.Join(chunks), err
-		})
+		ended := func(chunks []sounds.Chunk) bool { return sounds.Ended(chunks, 0) }
+		file, err = d.seal(ctx, material{draft.ID, sounds.Join, ended, since})
 		if err != nil {
 			return err
 		}
@@ -147,30 +155,4 @@ func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
 		delivered.Inc()
 	}
 	return err
-}
-
-// seal stores what join returns. If that may still grow, it first waits until it has stayed the same for settleTime.
-func (d *deliverer) seal(ctx context.Context, id sounds.ID, mayGrow bool, join func() ([]byte, error)) (sounds.File, error) {
-	for seen := (sounds.File{}); ; {
-		file, sealed, err := d.sealIf(ctx, id, join, func(file sounds.File) bool { return !mayGrow || file == seen })
-		if sealed || err != nil {
-			return file, err
-		}
-		if seen = file; !clock.Pause(ctx, settleTime) {
-			return file, ctx.Err()
-		}
-	}
-}
-
-func (d *deliverer) sealIf(ctx context.Context, id sounds.ID, join func() ([]byte, error), final func(sounds.File) bool) (file sounds.File, sealed bool, _ error) {
-	d.seals <- struct{}{}
-	defer func() { <-d.seals }()
-	audio, err := join()
-	if file = sounds.NewFile(id, audio); err != nil || !final(file) {
-		return file, false, err
-	}
-	if len(audio) > 0 {
-		err = d.Mailboxes.Files.Save(ctx, file, audio)
-	}
-	return file, true, err
 }

@@ -1,11 +1,14 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"stayline/internal/base/trouble"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
@@ -16,6 +19,8 @@ import (
 // expireEvery is how often the leader looks at the mailboxes of the tenants that limit how long messages are kept.
 const expireEvery = 10 * time.Second
 
+const unexpired trouble.Kind = "expiry_failing"
+
 // after sorts after every key with the same prefix.
 const after = "\xff"
 
@@ -25,37 +30,41 @@ type expirer struct {
 	expiredAt time.Time
 }
 
-func (e *expirer) round(ctx context.Context) error {
+func (e *expirer) round(ctx context.Context) (failure error) {
 	if !e.Leads() {
 		return nil
 	}
 	due := time.Since(e.expiredAt) >= expireEvery
 	for from := ""; ; {
 		page, err := e.Copy.Find(ctx, notes.Query{Prefix: notes.TenantPrefix, From: from, Limit: 1})
-		if err != nil || len(page.Notes) == 0 {
+		if err != nil || len(page.Notes) == 0 || !e.Leads() {
 			if due && err == nil {
 				e.expiredAt = time.Now()
 			}
-			return err
+			return cmp.Or(err, failure)
 		}
 		tenant, _, ok := notes.ParseKey(page.Notes[0].Key)
-		dir := e.Directory()
-		settings, _ := dir.Tenant(tenant.Name)
-		switch from = tenant.Key(after); {
-		case !ok:
+		if from = tenant.Key(after); !ok {
 			from = page.Notes[0].Key + after
-		case tenant.Deleted(dir):
-			err = e.drop(ctx, tenant)
-		case due:
-			e.checkQuota(ctx, tenant, settings)
-			err = errors.Join(
-				e.expire(ctx, tenant, func(t directory.Tenant) int { return t.MessageDays }, e.expiredMessages),
-				e.expire(ctx, tenant, func(t directory.Tenant) int { return t.RecordingDays }, e.expiredRecordings))
-		}
-		if err != nil {
-			return err
+		} else if err := e.guard(func() error { return e.tend(ctx, tenant, due) }); err != nil && e.Leads() {
+			failure = fmt.Errorf("the old messages and recordings of %s are not deleted: %w", tenant.Name, err)
+			e.Troubles.Raise(unexpired, failure.Error())
 		}
 	}
+}
+
+func (e *expirer) tend(ctx context.Context, tenant notes.Tenant, due bool) error {
+	dir := e.Directory()
+	if tenant.Deleted(dir) {
+		return e.drop(ctx, tenant)
+	} else if !due {
+		return nil
+	}
+	settings, _ := dir.Tenant(tenant.Name)
+	e.checkQuota(ctx, tenant, settings)
+	return errors.Join(
+		e.expire(ctx, tenant, func(t directory.Tenant) int { return t.MessageDays }, e.expiredMessages),
+		e.expire(ctx, tenant, func(t directory.Tenant) int { return t.RecordingDays }, e.expiredRecordings))
 }
 
 func (e *expirer) drop(ctx context.Context, tenant notes.Tenant) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"stayline/internal/ledger/outbox"
 	"stayline/internal/sounds"
@@ -17,8 +18,8 @@ var errNoServer = errors.New("a mailbox has an address, but this member has no `
 // mailer sends messages by e-mail.
 type mailer struct{ Config }
 
-func (m *mailer) sender() *sender {
-	return &sender{Config: m.Config, box: mailbox.MailPrefix, atOnce: 4, trouble: "mail_failing", waiting: waitingMails, tries: mails, prepare: m.prepare}
+func (m *mailer) sender(tasks *sync.WaitGroup) *sender {
+	return &sender{Config: m.Config, box: mailbox.MailPrefix, slots: make(chan struct{}, 4), tasks: tasks, trouble: "mail_failing", waiting: waitingMails, tries: mails, prepare: m.prepare}
 }
 
 func (m *mailer) prepare(ctx context.Context, item outbox.Item) (*outgoing, error) {
@@ -28,8 +29,7 @@ func (m *mailer) prepare(ctx context.Context, item outbox.Item) (*outgoing, erro
 	}
 	return &outgoing{
 		what: fmt.Sprintf("the e-mail of mailbox %s of %s", message.Box.Extension, message.Box.Tenant.Name), id: message.File.ID, since: message.At,
-		extraTime: min(message.File.Length(), email.LongestAttached) / 4,
-		send:      func(ctx context.Context) error { return m.send(ctx, to, message) },
+		send: func(ctx context.Context) error { return m.send(ctx, to, message) },
 	}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"stayline/internal/base/trouble"
@@ -15,6 +16,7 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/recording"
 	"stayline/internal/recording/catalog"
+	"stayline/internal/sounds"
 )
 
 const recordingsFull trouble.Kind = "recordings_full"
@@ -24,24 +26,28 @@ func (c Config) catalog() catalog.Catalog {
 }
 
 // finish makes the recording of a call that has ended. It reads the draft itself, since the call's last write has changed that.
-func (d *deliverer) finish(ctx context.Context, key string) error {
+func (d *deliverer) finish(ctx context.Context, key string, since time.Time) error {
 	page, err := d.Copy.Find(ctx, notes.Named(key))
-	draft, stays := recording.ReadDraft(notes.Note{Value: page.Value(key)})
-	if !stays {
+	if len(page.Notes) == 0 {
 		return err
 	}
+	draft, readable := recording.ReadDraft(page.Notes[0])
+	if !readable {
+		return unreadable(key)
+	}
 	assembly := draft.Assemble(d.Now())
-	for i, id := range assembly.Parts() {
-		_, err := d.seal(ctx, id, i == 0, func() ([]byte, error) {
-			chunks, err := d.Recordings.Chunks(ctx, id)
-			if err != nil {
-				return nil, err
-			}
-			return assembly.Join(id, chunks), nil
-		})
-		if err != nil {
+	parts, ended := assembly.Parts(), assembly.Ended
+	// Only a whole recording frees room, so the first parts of many must not use up what is left.
+	if full, _ := d.Copy.Find(ctx, notes.Named(sounds.UnavailableKey)); len(full.Notes) > 0 && len(parts) > 1 {
+		d.cramped.Lock()
+		defer d.cramped.Unlock()
+	}
+	for _, id := range parts {
+		join := func(chunks []sounds.Chunk) []byte { return assembly.Join(id, chunks) }
+		if _, err := d.seal(ctx, material{id, join, ended, since}); err != nil {
 			return err
 		}
+		ended = nil
 	}
 	tenant, known := d.Directory().Tenant(draft.Tenant.Name)
 	done, err := d.commit(ctx, assembly.Close(d.Now(), tenant.RecordingWebhook != "" || !known))
@@ -53,19 +59,19 @@ func (d *deliverer) finish(ctx context.Context, key string) error {
 
 // expiredRecordings returns the deletions of those that ended before a time.
 func (e *expirer) expiredRecordings(ctx context.Context, tenant notes.Tenant, limit time.Time) (txns []notes.Txn, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	for note, err := range ledger.EachNote(ctx, e.Copy, recording.Prefix(tenant)) {
 		r, _ := recording.Read(note)
 		if err != nil || !r.Began().Before(limit) || len(txns) == 20*batchSize {
 			return txns, err
 		}
 		if r.Ended().Before(limit) {
-			txn, err := e.catalog().Deletion(ctx, r)
-			if err != nil {
-				return nil, err
+			var later notes.Page
+			if query, some := r.LaterParts(); some { // A copy that has the recording has its parts.
+				if later, err = e.Copy.Find(ctx, query); err != nil {
+					return txns, err
+				}
 			}
-			txns = append(txns, txn)
+			txns = append(txns, r.Delete(later.Notes))
 		}
 	}
 	return txns, nil
@@ -79,8 +85,8 @@ func (e *expirer) checkQuota(ctx context.Context, tenant notes.Tenant, settings 
 }
 
 // hooks tells the tenants' webhooks of their recordings.
-func (c Config) hooks() *sender {
-	return &sender{Config: c, box: recording.Hooks, atOnce: 32, trouble: "recording_webhook_failing", waiting: waitingHooks, tries: hookTries, prepare: c.prepareHook}
+func (c Config) hooks(tasks *sync.WaitGroup) *sender {
+	return &sender{Config: c, box: recording.Hooks, slots: make(chan struct{}, 32), tasks: tasks, trouble: "recording_webhook_failing", waiting: waitingHooks, tries: hookTries, prepare: c.prepareHook}
 }
 
 func (c Config) prepareHook(ctx context.Context, item outbox.Item) (*outgoing, error) {

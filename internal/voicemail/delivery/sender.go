@@ -1,25 +1,20 @@
 package delivery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/trouble"
 	"stayline/internal/ledger"
-	"stayline/internal/ledger/notes"
 	"stayline/internal/ledger/outbox"
 	"stayline/internal/sounds"
 )
 
 const (
-	// A member that tries an item first puts it off by claimTime, and more for a long one. If it dies, another then goes on.
-	claimTime = 30 * time.Second
 	// The pause after a failure doubles between these bounds.
 	firstRetry, longestRetry = 2 * time.Second, 10 * time.Minute
 	// giveUpAfter is as long as mail servers try (RFC 5321 §4.5.4.1). The message or recording itself stays.
@@ -29,10 +24,9 @@ const (
 
 // outgoing is an item that is ready to be sent.
 type outgoing struct {
-	what      string
-	id        sounds.ID
-	since     time.Time
-	extraTime time.Duration
+	what  string
+	id    sounds.ID
+	since time.Time
 	// receiver, if set, is not tried again in a round in which it has failed, so that it holds up no other.
 	receiver string
 	send     func(context.Context) error
@@ -42,7 +36,8 @@ type outgoing struct {
 type sender struct {
 	Config
 	box     outbox.Box
-	atOnce  int
+	slots   chan struct{} // For the items in hand.
+	tasks   *sync.WaitGroup
 	trouble trouble.Kind
 	waiting prometheus.Gauge
 	tries   *prometheus.CounterVec
@@ -50,22 +45,40 @@ type sender struct {
 	prepare func(context.Context, outbox.Item) (*outgoing, error)
 
 	countedAt time.Time
+	inHand    sync.Map // By About.
 	failed    sync.Map // The error of each receiver that has failed in this round.
 }
 
+// round does not wait for the items that it begins, so that a slow one holds up no other.
 func (s *sender) round(ctx context.Context) error {
 	s.count(ctx)
 	s.failed.Clear()
-	page, err := s.Copy.Find(ctx, notes.Query{Prefix: string(s.box), Limit: batchSize})
-	var group errgroup.Group
-	group.SetLimit(s.atOnce)
 	now := s.Now()
-	for _, note := range page.Notes {
-		if item, err := outbox.Read(note); err == nil && !item.Due.After(now) {
-			group.Go(func() error { return s.try(ctx, item) })
+	for note, err := range ledger.EachNote(ctx, s.Copy, string(s.box)) {
+		if err != nil {
+			return err
+		}
+		if item, err := outbox.Read(note); err != nil {
+			s.Troubles.Raise(s.trouble, unreadable(note.Key).Error())
+		} else if item.Due.After(now) {
+			break
+		} else {
+			s.begin(ctx, item)
 		}
 	}
-	return cmp.Or(group.Wait(), err)
+	return nil
+}
+
+func (s *sender) begin(ctx context.Context, item outbox.Item) {
+	if _, taken := s.inHand.LoadOrStore(item.About, true); taken {
+		return
+	}
+	s.slots <- struct{}{}
+	s.tasks.Go(func() {
+		defer func() { <-s.slots }()
+		defer s.inHand.Delete(item.About)
+		s.try(ctx, item)
+	})
 }
 
 func (s *sender) count(ctx context.Context) {
@@ -83,26 +96,26 @@ func (s *sender) count(ctx context.Context) {
 	s.waiting.Set(float64(waiting))
 }
 
-func (s *sender) try(ctx context.Context, item outbox.Item) error {
-	reading, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
-	out, err := s.prepare(reading, item)
-	if err != nil {
-		return err
+func (s *sender) try(ctx context.Context, item outbox.Item) {
+	held, won := s.claim(ctx, item)
+	if !won {
+		return
 	}
-	if out == nil {
-		_, err := s.commit(ctx, s.box.Remove(item))
-		return err
-	}
-	patience := claimTime + out.extraTime
-	claimed := outbox.Item{About: item.About, Tries: item.Tries + 1, Due: s.Now().Add(patience)}
-	sending, cancel := context.WithTimeout(ctx, patience-claimTime/6)
-	defer cancel()
-	if won, err := s.commit(ctx, s.box.Replace(item, claimed)); !won {
-		return err
-	}
-	failure, outcome := s.send(sending, out), s.box.Remove(claimed)
+	out := &outgoing{what: item.About, since: s.Now()}
+	var wanted bool
+	failure := held.during(ctx, func() error {
+		reading, cancel := context.WithTimeout(ctx, ledgerPatience)
+		defer cancel()
+		prepared, err := s.prepare(reading, item)
+		if wanted = prepared != nil; !wanted || err != nil {
+			return err
+		}
+		out = prepared
+		return s.send(ctx, out)
+	})
+	outcome := s.box.Remove
 	switch {
+	case failure == nil && !wanted:
 	case failure == nil:
 		s.tries.WithLabelValues("sent").Inc()
 	case s.Now().Sub(out.since) > giveUpAfter:
@@ -111,12 +124,9 @@ func (s *sender) try(ctx context.Context, item outbox.Item) error {
 	default:
 		s.tries.WithLabelValues("failed").Inc()
 		s.Troubles.Raise(s.trouble, fmt.Sprintf("%s waits: %v", out.what, failure))
-		next := claimed
-		next.Due = s.Now().Add(min(firstRetry<<min(item.Tries, 16), longestRetry))
-		outcome = s.box.Replace(claimed, next)
+		outcome = held.replacing(held.putOff(min(firstRetry<<min(item.Tries, 16), longestRetry)))
 	}
-	_, err = s.commit(ctx, outcome)
-	return err
+	held.end(ctx, outcome)
 }
 
 func (s *sender) send(ctx context.Context, out *outgoing) error {

@@ -24,6 +24,10 @@ import (
 // LongestAttached keeps a mail under 20 MB, which is what many servers take.
 const LongestAttached = 15 * time.Minute
 
+// A server has stepTime to take a mail. RFC 5321 §4.5.3.2.6 gives it 10 minutes after the final dot, since a client that leaves
+// sooner sends the mail twice. A session ends after sessionTime, however the server drags it out.
+const dialTime, stepTime, sessionTime = 30 * time.Second, 15 * time.Minute, 45 * time.Minute
+
 // Sender is safe for concurrent use.
 type Sender struct {
 	settings config.Mail
@@ -60,7 +64,7 @@ func (s *Sender) Send(ctx context.Context, to string, m mailbox.Message, audio [
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, sessionTime)
 	defer cancel()
 	client, err := s.client(ctx)
 	if err != nil {
@@ -82,8 +86,10 @@ func (s *Sender) client(ctx context.Context) (*mail.Client, error) {
 		port, policy = 25, mail.NoTLS
 	}
 	options := []mail.Option{
-		mail.WithPort(int(cmp.Or(s.settings.Port, port))), mail.WithTLSPolicy(policy), mail.WithTLSConfig(s.tls), mail.WithTimeout(time.Minute),
+		mail.WithPort(int(cmp.Or(s.settings.Port, port))), mail.WithTLSPolicy(policy), mail.WithTLSConfig(s.tls), mail.WithTimeout(stepTime),
 		mail.WithDialContextFunc(func(dialling context.Context, network, address string) (net.Conn, error) {
+			dialling, cancel := context.WithTimeout(dialling, dialTime)
+			defer cancel()
 			conn, err := dial(dialling, network, address)
 			if err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })

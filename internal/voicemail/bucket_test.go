@@ -1,0 +1,126 @@
+package voicemail_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stayline/internal/ledger/notes"
+	"stayline/internal/sounds"
+	"stayline/internal/sounds/bucket"
+	"stayline/internal/voicemail/mailbox"
+	"stayline/internal/voicemail/servertest"
+)
+
+// bucketSite is a site with S3, which it reaches through a proxy.
+type bucketSite struct {
+	*site
+	s3 servertest.S3Server
+	// onFetch, if set, comes before each download, and reports whether to answer that with an error.
+	onFetch atomic.Pointer[func(context.Context) bool]
+}
+
+func newBucketSite(t *testing.T) *bucketSite {
+	s := &bucketSite{site: newSite(t, nil), s3: servertest.NewS3Server(t)}
+	s.s3.Start()
+	settings := s.s3.Config
+	target := must(url.Parse(settings.URL))
+	onward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: target.Scheme, Host: target.Host})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if fails := s.onFetch.Load(); fails != nil && r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".ulaw") && (*fails)(r.Context()) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		onward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	settings.URL = proxy.URL + target.Path
+	s.bucket = must(bucket.Open(settings))
+	for i := range s.members {
+		s.restart(i, func(*member) {})
+	}
+	return s
+}
+
+// moved returns a message of so many seconds once only the bucket has it.
+func (s *bucketSite) moved(seconds int) (*call, mailbox.Message) {
+	c := s.call("acme")
+	for range seconds {
+		c.speak()
+	}
+	m := c.confirm().heard()
+	s.await("the file has moved", func() bool { return sounds.Entry(s.notes(sounds.FilePrefix + m.File.Name())[0].Value).InBucket() })
+	s.awaitDisks(0, 0)
+	return c, m
+}
+
+func TestOnlyADeletionThatWasAskedForEmptiesTheBucket(t *testing.T) {
+	s := newBucketSite(t)
+	_, deleted := s.moved(1)
+	_, unknown := s.moved(1)
+	s.restart(0, func(*member) {
+		name := unknown.File.Name()
+		must(s.Commit(t.Context(), deleted.Delete(), notes.Txn{Put: []notes.Note{{Key: sounds.FilePrefix + name}, {Key: "sound/object/" + name}}}))
+	})
+	s.await("one is deleted, and the other reported", func() bool {
+		return s.s3.Objects() == 1 && s.members[0].has("sounds_unknown") && len(s.notes("sound/object/")) == 0
+	})
+}
+
+func TestAFileIsFoundInTheBucketThoughTheLedgerHasItOnTheMembers(t *testing.T) {
+	s := newBucketSite(t)
+	c, m := s.moved(1)
+	s.restart(0, func(*member) {
+		var back notes.Txn
+		sounds.Name(&back, m.File, m.Key())
+		must(s.Commit(t.Context(), back))
+	})
+	s.await("it plays", func() bool { _, err := s.client.Load(t.Context(), m.File); return err == nil })
+	c.heard()
+}
+
+func TestDownloadsThatWaitForS3HoldUpNoMessage(t *testing.T) {
+	s := newBucketSite(t)
+	_, old := s.moved(1)
+	var waiting, ended atomic.Int32
+	s.onFetch.Store(new(func(ctx context.Context) bool {
+		waiting.Add(1)
+		<-ctx.Done()
+		ended.Add(1)
+		return true
+	}))
+	for range 70 {
+		go func() { _, _ = s.client.Load(t.Context(), old.File) }()
+	}
+	s.await("they wait at every member", func() bool { return waiting.Load() >= 3*64 })
+	c := s.call("acme").speak()
+	if ended.Load() > 0 {
+		t.Error("a chunk has waited for a download")
+	}
+	s.onFetch.Store(nil)
+	c.confirm()
+}
+
+func TestOneMemberFetchesFromASlowBucketAndAFailureIsATrouble(t *testing.T) {
+	s := newBucketSite(t)
+	c, m := s.moved(160)
+	var fetches atomic.Int32
+	s.onFetch.Store(new(func(context.Context) bool {
+		fetches.Add(1)
+		time.Sleep(time.Second)
+		return false
+	}))
+	if c.heard(); fetches.Load() != 1 {
+		t.Errorf("it was fetched %d times", fetches.Load())
+	}
+	s.onFetch.Store(new(func(context.Context) bool { return true }))
+	if _, err := s.client.Load(t.Context(), m.File); err == nil || !s.members[1].has("sounds_s3") {
+		t.Errorf("no trouble follows %v", err)
+	}
+}

@@ -1,11 +1,15 @@
 # With members 20 ms apart, `recording_days` never deletes anything once 600 long recordings are due, and later tenants' deletions stop too
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the storage of sound and had written none of it.
 
-**How it showed:** after a minute all 600 are still listed, and zeta's file is still on every disk. `status` names no trouble.
+**How it showed.** In [the script](../../test/repro/sounds-retention-stuck-on-long-recordings), after a minute all 600 are still listed, and zeta's file is still on every disk. `status` names no trouble.
 
-**Cause, as read in the code:** internal/voicemail/delivery/recordings.go, expiredRecordings reads each long recording's parts from the leader, one round trip after another, within 10 s in all, and throws away what it has if that runs out. expiry.go, round then returns, and begins with the same tenant again.
+**Cause.** Each long recording cost a read from the leader, all within 10 s, and a tenant that failed ended the round.
 
-**Test.** [The script](../../test/repro/sounds-retention-stuck-on-long-recordings) has the steps, and is expected to fail.
+**Fix.** The parts are read from the member's own copy. A tenant that fails or panics stops no other, and raises `expiry_failing`. Drafts likewise keep a failure each, and one that cannot be read is reported.
+
+**Test.** `TestLongRecordingsExpireWithoutAReadFromTheLeaderForEach`.
+
+**Cost.** None.

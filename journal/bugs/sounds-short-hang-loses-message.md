@@ -1,11 +1,17 @@
 # A caller hangs up while the disks for sound pause for 6 s, and its message is thrown away or cut short
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the storage of sound and had written none of it.
 
-**How it showed:** the second caller's message never exists, and the first lacks all that was said from the freeze on. No trouble or log line names a loss.
+**How it showed.** In [the script](../../test/repro/sounds-short-hang-loses-message), the second caller's message never exists, and the first lacks all that was said from the freeze on. No trouble or log line names a loss.
 
-**Cause, as read in the code:** internal/voicemail/delivery/drafts.go, seal and close. Chunks that stay the same for 1 s after the call's end are taken for all that there are, though the server offers the rest for 10 s. With none, Draft.Close discards the draft, and the chunks that then arrive are deleted.
+**Cause.** Chunks that stayed the same for 1 s after a call's end passed for all, though the server offers each for 10 s.
 
-**Test.** [The script](../../test/repro/sounds-short-hang-loses-message) has the steps, and is expected to fail.
+**Fix.** A server stores a chunk without audio once it has nothing left to offer. Members finish a draft only when they have that mark from each recent holder, or 11 s after the call. A member that is asked for chunks first waits for the appends that its disk holds. The last release ignores such a chunk, so it needs no level.
+
+**Test.** `TestAMessageWaitsForTheChunksThatItsServerStillOffers`, `TestTheEndIsMarkedOnlyAfterTheLastChunk`, `TestChunksHaveEndedOnceEachRecentHolderSaysSo` and `TestChunksWaitsForAnAppendThatTheDiskHolds`.
+
+**Cost.** One more small write for each recording, pause and hold. A message comes about 10 s later if its server died near its end, or runs the last release.
+
+**What was rejected.** Always waiting 10 s would light every lamp that much later. Only waiting for appends would miss chunks that have not reached a member, as in a short cut.

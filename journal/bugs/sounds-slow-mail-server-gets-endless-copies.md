@@ -1,11 +1,15 @@
 # A mail server that takes 35 s to accept a mail is sent that mail again and again
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the storage of sound and had written none of it.
 
-**How it showed:** four copies within 110 s, and the tries go on for five days, which makes about 700. With --greeting no mail ever comes.
+**How it showed.** In [the script](../../test/repro/sounds-slow-mail-server-gets-endless-copies), four copies within 110 s, and the tries go on for five days, which makes about 700. With --greeting no mail ever comes.
 
-**Cause, as read in the code:** internal/voicemail/delivery/sender.go, try gives the whole session 25 s and a quarter of the message's length, so that it ends within the claim, and never longer at a later try. internal/voicemail/email/email.go then closes the connection.
+**Cause.** A try had to end within its claim of 30 s.
 
-**Test.** [The script](../../test/repro/sounds-slow-mail-server-gets-endless-copies) has the steps, and is expected to fail.
+**Fix.** The member renews its claim while it sends, and a mail server has 15 minutes. A round no longer waits for its items. One that is unreadable, cannot be prepared or panics raises the trouble and stops no other; 500 of those used to block the outbox.
+
+**Test.** `TestASlowMailIsSentOnceAndHoldsUpNoOther` and `TestItemsThatAreUnreadableOrPanicHoldUpNoMail`.
+
+**Cost.** A mail server that hangs holds a try for 15 minutes. The trouble shows after one.

@@ -1987,6 +1987,18 @@ components:
         - reports
         - lost_packets
       type: object
+    Restoration:
+      additionalProperties: false
+      properties:
+        backup:
+          description: Any text that tells the backup from others.
+          type: string
+        settled:
+          description: Its notes without sound have been added. This is never taken back.
+          type: boolean
+      required:
+        - backup
+      type: object
     Room:
       additionalProperties: false
       properties:
@@ -4140,6 +4152,13 @@ paths:
             maximum: 5000
             minimum: 1
             type: integer
+        - description: Leave out messages, greetings and recordings.
+          explode: false
+          in: query
+          name: without_sound
+          schema:
+            description: Leave out messages, greetings and recordings.
+            type: boolean
       responses:
         "200":
           content:
@@ -5237,6 +5256,32 @@ paths:
       security:
         - token: []
       summary: List registrations
+  /v1/restore:
+    put:
+      description: Needs a token that may do everything.
+      operationId: put-v1-restore
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Restoration"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Restoration"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Say which backup is being restored; a cluster takes only one
   /v1/rooms:
     get:
       description: A tenant's token sees only that tenant.

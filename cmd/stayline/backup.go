@@ -16,7 +16,7 @@ func init() {
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
 			summary, err := backup.Save(cmd.Context(), client, args[0], !withoutVoicemail, recordProgress(cmd))
 			return printSummary(cmd, "saved", summary, err)
-		}).Flags().BoolVar(&withoutVoicemail, "without-voicemail", false, "leave out messages, greetings and whatever was set by phone")
+		}).Flags().BoolVar(&withoutVoicemail, "without-voicemail", false, "leave out messages, greetings and recordings")
 
 	var recordsOnly bool
 	clusterCommand(root, &cobra.Command{Use: "restore FILE", Short: "Load a backup into a new, empty cluster", Args: cobra.ExactArgs(1)},

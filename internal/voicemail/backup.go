@@ -46,6 +46,15 @@ func NewItem(note notes.Note, audio []byte) (Item, error) {
 
 // Export returns a page of the present tenants' notes from a key, and the key of the next page or "".
 func (m Mailboxes) Export(ctx context.Context, dir notes.Directory, from string, limit int) (items []Item, next string, _ error) {
+	return m.export(ctx, dir, from, limit, true)
+}
+
+// ExportSettings is Export without the notes that have sound.
+func (m Mailboxes) ExportSettings(ctx context.Context, dir notes.Directory, from string, limit int) (items []Item, next string, _ error) {
+	return m.export(ctx, dir, from, limit, false)
+}
+
+func (m Mailboxes) export(ctx context.Context, dir notes.Directory, from string, limit int, withSound bool) (items []Item, next string, _ error) {
 	page, err := m.Find(ctx, notes.Query{Prefix: notes.TenantPrefix, From: from, Limit: min(limit, batchSize)})
 	if err != nil {
 		return nil, "", err
@@ -56,7 +65,7 @@ func (m Mailboxes) Export(ctx context.Context, dir notes.Directory, from string,
 			page.Next = note.Key
 			break
 		}
-		if tenant, _, _ := notes.ParseKey(note.Key); !tenant.Deleted(dir) && !derived(note.Key) {
+		if tenant, _, _ := notes.ParseKey(note.Key); !tenant.Deleted(dir) && !derived(note.Key) && (withSound || fileOf(note) == nil) {
 			item := Item{Note: note, File: fileOf(note)}
 			if items = append(items, item); item.File != nil {
 				size += item.File.Samples

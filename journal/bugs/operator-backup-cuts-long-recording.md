@@ -1,11 +1,17 @@
-# A recorded call of over 30 minutes that ends while a backup runs is saved without all that follows its 30th minute, and nothing says so
+# A backup cut a long recording at its thirtieth minute
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** both commands exit 0. The recordings are listed with their whole length and lost_ms 0, and are silent after 30:00. Every run.
+**How it showed.** A recording that ended during a backup was restored with its whole length, and was silent after 30:00.
 
-**Cause, as read in the code:** Mailboxes.Export (internal/voicemail/backup.go) pages through the notes by key with no snapshot. A tenant's `recording-part/` sorts before its `recording/`
+**Cause.** The notes are read in order of their keys, with no snapshot. A recording's later parts sort before it, and had been passed.
 
-**Test.** [The script](../../test/repro/operator-backup-cuts-long-recording) has the steps, and is expected to fail.
+**Fix.** A recording that may lack parts is put off until the end. The backup then reads its parts, and the recording after them. A restore leaves out parts whose recording was deleted meanwhile, which nothing would ever have deleted.
+
+**Test.** `TestARecordingThatEndsDuringABackupHasItsLaterParts` and `TestAPartWithoutItsRecordingIsNotRestored`.
+
+**Cost.** Such a recording, or one with a silent half hour, is read twice. What an earlier backup lacks cannot be brought back.
+
+**On the way.** The first try read whole pages again as soon as it met such a recording. With calls ending all the time it never caught up, and the backup never ended.

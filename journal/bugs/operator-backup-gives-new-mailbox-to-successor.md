@@ -1,11 +1,15 @@
-# A mailbox that is made while a backup runs has its messages in the file, but not itself. After a restore they go to whoever next gets that extension
+# A backup had the messages of a mailbox that it lacked
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** the new holder's mailbox has the earlier one's message. Every run.
+**How it showed.** A mailbox was made while a backup ran. After a restore, its messages went to the next mailbox of that name.
 
-**Cause, as read in the code:** writer.predates (internal/records/backup/notes.go) is meant for this, but only compares counts of closed mailboxes. It does not ask whether the backup's
+**Cause.** The provisioning is read first and the notes last, and only the counts of closed mailboxes were compared.
 
-**Test.** [The script](../../test/repro/operator-backup-gives-new-mailbox-to-successor) has the steps, and is expected to fail.
+**Fix.** A note is saved only if the backup's provisioning has its tenant and its mailbox. A restore applies the same rule, for files that exist already.
+
+**Test.** `TestOnlyTheProvisioningsOwnSettingsAreLoadedBeforeIt`.
+
+**Cost.** Both commands hold the names of all mailboxes in memory.

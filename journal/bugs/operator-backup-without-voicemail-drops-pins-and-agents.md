@@ -1,11 +1,15 @@
-# `backup --without-voicemail` also leaves out agents' statuses and PINs that were changed by phone, so a restore brings a replaced PIN back
+# A backup without voicemail dropped PINs and agents' statuses
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** the agent is logged in, so the queue rings its mobile again. The replaced PIN opens the mailbox from a colleague's phone, and the user's own is refused. Every run.
+**How it showed.** After its restore a replaced PIN opened a mailbox, and an agent who had logged out was rung.
 
-**Cause, as read in the code:** backup.Save (internal/records/backup/backup.go) skips all of the tenants' notes, not just those with sound. Queues' counts and mailboxes' locks go too.
+**Cause.** `--without-voicemail` skipped all notes, and not only those with sound.
 
-**Test.** [The script](../../test/repro/operator-backup-without-voicemail-drops-pins-and-agents) has the steps, and is expected to fail.
+**Fix.** The command asks for the notes without sound.
+
+**Test.** `TestSettingsAreExportedWithoutSound` and `TestARestoreThatIsRunAgainKeepsWhatPhonesHaveSet`.
+
+**Cost.** A node of ca0c8924 refuses that request, so this command's `--without-voicemail` needs an upgraded node.

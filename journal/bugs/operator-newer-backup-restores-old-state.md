@@ -1,11 +1,17 @@
-# Restoring the newest backup after an older one reports success, but the older one's greeting and agents' statuses stay, and so does a message that was deleted
+# A second backup was mixed with the first
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** the second restore exits 0. Callers hear Monday's greeting, the agent is logged out, and the deleted message is listed. Every run.
+**How it showed.** Restoring Tuesday's backup after Monday's exited with 0, but Monday's greeting, agent's status and deleted message stayed.
 
-**Cause, as read in the code:** survey (internal/records/backup/parts.go) takes any cluster with the same provisioning for an interrupted restore of this file, and Mailboxes.Import
+**Cause.** Any cluster with the same provisioning passed for an interrupted restore of this file, and notes whose keys were taken were skipped.
 
-**Test.** [The script](../../test/repro/operator-newer-backup-restores-old-state) has the steps, and is expected to fail.
+**Fix.** Each backup has an id. Before its first change, a restore stores that in the cluster, which refuses every other from then on. An earlier release's backup is known by its cluster and time.
+
+**Test.** `TestAClusterTakesOnlyOneBackup`.
+
+**Cost.** After restoring the wrong file, the operator makes a new cluster. The mark needs level 3, at which every new cluster starts.
+
+**On the way.** Replacing the first backup's notes was rejected, since a restore must never delete a message.

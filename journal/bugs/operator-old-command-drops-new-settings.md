@@ -1,11 +1,15 @@
-# The command of an earlier release, on a backup host or a laptop, silently drops all that is new when it talks to an upgraded cluster
+# An earlier command dropped what it did not know
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** `backup` exits 0, and its file has no queue, mailbox or message. `export` and `apply` exit 0, and every mailbox is closed, which cannot be undone. Every run.
+**How it showed.** Its backup had no queues or messages, and its `export` and `apply` closed every mailbox. All exited with 0.
 
-**Cause, as read in the code:** /v1/export, /v1/export/complete and /v1/changes (internal/operation/admin/changes.go) serve any client, and the earlier commands ignore fields that they
+**Cause.** The cluster served any client, and those commands ignore unknown fields.
 
-**Test.** [The script](../../test/repro/operator-old-command-drops-new-settings) has the steps, and is expected to fail.
+**Fix.** The command states its level in a header, and exports and changes refuse a lower one than the cluster's. A command that states none is told from other programs by the name that it asks for in TLS, and counts as level 2.
+
+**Test.** `TestAnEarlierCommandIsRefusedAndOtherProgramsAreNot`.
+
+**Cost.** Backup hosts must be upgraded before `upgrade finish`. Until then the earlier commands cannot be told from that of ca0c8924, and are served.

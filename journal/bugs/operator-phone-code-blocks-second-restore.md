@@ -1,11 +1,15 @@
-# An interrupted `restore` cannot be run again once any user has dialled a code such as *78, so its messages and recordings stay out
+# A phone's code kept an interrupted restore from being finished
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** exit 1, "nothing was restored: the cluster is not empty, and 1 of its things would be changed or deleted". It does not say which. `--records-only` brings no
+**How it showed.** After a user had dialled `*78`, the second run was refused, and did not say what differed.
 
-**Cause, as read in the code:** survey.refusal (internal/records/backup/parts.go) knows an interrupted restore only by provisioning that equals the backup's. Since level 2, phones change
+**Cause.** An interrupted restore was known only by provisioning that equalled the backup's.
 
-**Test.** [The script](../../test/repro/operator-phone-code-blocks-second-restore) has the steps, and is expected to fail.
+**Fix.** The comparison passes over what a code can set, and the second run keeps those settings. The cluster also remembers that statuses and PINs are in place, so they are not loaded again. A refusal names the first thing that differs.
+
+**Test.** `TestARestoreThatIsRunAgainKeepsWhatPhonesHaveSet`.
+
+**Cost.** None that is known.

@@ -1,11 +1,17 @@
-# `restore` into a cluster that was emptied for it reports success, and the cluster then deletes every restored message, greeting and recording
+# A restore into an emptied cluster lost all sound
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** exit 0, "restored 1 messages", "restored 1 recordings"; but 0 messages and 0 recordings are listed, the greeting gives 404, and the tenant's
+**How it showed.** `restore` succeeded, and the cluster deleted the messages, greetings and recordings at once.
 
-**Cause, as read in the code:** the deletion leaves a `former_tenants` date in the new cluster. survey (internal/records/backup/parts.go) does not count that as provisioning, and
+**Cause.** Emptying the cluster dated a deletion, so the backup's notes passed for those of a deleted namesake.
 
-**Test.** [The script](../../test/repro/operator-restore-into-emptied-cluster-deletes-sound) has the steps, and is expected to fail.
+**Fix.** `restore` compares what was deleted under the names of the backup's tenants, and refuses before it changes anything.
+
+**Test.** `TestNothingIsRestoredWhereItsOwnerWasDeleted`.
+
+**Cost.** The operator must make a new cluster.
+
+**On the way.** Lowering the date was rejected, since the deleted tenant's records and notes could then come back.

@@ -1,11 +1,17 @@
-# A recorded call of over half an hour that ends while a backup runs is in that backup with only its first half hour, and silence for the rest
+# A backup cut a long recording at its thirtieth minute
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the storage of sound and had written none of it.
 
-**How it showed:** `backup` and `restore` exit with 0. The restored recording is listed with its whole length and no gap, and is silent after 30:00.
+**How it showed.** A recording that ended during a backup was restored with its whole length, and was silent after 30:00.
 
-**Cause, as read in the code:** internal/voicemail/backup.go, Export pages through the notes by key, with no snapshot. A recording's later files are under "recording-part/", which sorts before "recording/" (internal/recording/recording.go), so the backup has passed them and still meets the recording itself. catalog.Open plays a part that has no note as silence.
+**Cause.** The notes are read in order of their keys, with no snapshot. A recording's later parts sort before it, and had been passed.
 
-**Test.** [The script](../../test/repro/sounds-backup-cuts-long-recording) has the steps, and is expected to fail.
+**Fix.** A recording that may lack parts is put off until the end. The backup then reads its parts, and the recording after them. A restore leaves out parts whose recording was deleted meanwhile, which nothing would ever have deleted.
+
+**Test.** `TestARecordingThatEndsDuringABackupHasItsLaterParts` and `TestAPartWithoutItsRecordingIsNotRestored`.
+
+**Cost.** Such a recording, or one with a silent half hour, is read twice. What an earlier backup lacks cannot be brought back.
+
+**On the way.** The first try read whole pages again as soon as it met such a recording. With calls ending all the time it never caught up, and the backup never ended.

@@ -1,11 +1,15 @@
-# A backup has the messages of a tenant that was added while it ran, but not the tenant, so after a restore whoever next gets that name hears them
+# A backup had the messages of a tenant that it lacked
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the storage of sound and had written none of it.
 
-**How it showed:** the new zeta's token lists the earlier one's message, and downloads it.
+**How it showed.** A tenant was made while a backup ran. After a restore, its messages went to the next tenant of that name.
 
-**Cause, as read in the code:** internal/records/backup/notes.go, predates leaves out only the notes of a mailbox that was closed and opened again since the backup's provisioning was read. It passes those of a tenant or an extension that this provisioning does not have at all.
+**Cause.** The provisioning is read first and the notes last, and only the counts of closed mailboxes were compared.
 
-**Test.** [The script](../../test/repro/sounds-backup-has-sound-of-unknown-tenant) has the steps, and is expected to fail.
+**Fix.** A note is saved only if the backup's provisioning has its tenant and its mailbox. A restore applies the same rule, for files that exist already.
+
+**Test.** `TestOnlyTheProvisioningsOwnSettingsAreLoadedBeforeIt`.
+
+**Cost.** Both commands hold the names of all mailboxes in memory.

@@ -33,6 +33,7 @@ const (
 )
 
 type changeInput struct {
+	Command
 	DryRun   bool   `query:"dry_run" doc:"Check the change and show the difference, but change nothing."`
 	Progress bool   `query:"progress" doc:"Send 102 responses with a Stayline-Progress header meanwhile."`
 	Key      string `header:"Idempotency-Key" doc:"A random text, the same in each copy of this request. Only one copy is carried out."`
@@ -81,6 +82,9 @@ type provisioningAPI struct {
 }
 
 func (s *provisioningAPI) change(ctx context.Context, in *changeInput) (api.Changed, error) {
+	if err := in.mayServe(s.View().Level); err != nil {
+		return api.Changed{}, err
+	}
 	writer, last := ctx.Value(writerKey{}).(http.ResponseWriter), time.Now()
 	progress := func(done, total int) {
 		if in.Progress && time.Since(last) > 500*time.Millisecond {
@@ -154,10 +158,10 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 }
 
 // export answers with a stream, since the provisioning may be more than the node could hold a second time.
-func (s *provisioningAPI) export(complete bool) func(context.Context, *none) (*huma.StreamResponse, error) {
-	return func(ctx context.Context, _ *none) (*huma.StreamResponse, error) {
+func (s *provisioningAPI) export(complete bool) func(context.Context, *Command) (*huma.StreamResponse, error) {
+	return func(ctx context.Context, in *Command) (*huma.StreamResponse, error) {
 		snapshot, err := s.latest(ctx)
-		if err != nil {
+		if err = cmp.Or(err, in.mayServe(s.View().Level)); err != nil {
 			return nil, err
 		}
 		shown := func(tenant directory.Tenant) directory.Tenant { return shownTo(ctx, tenant).(directory.Tenant) }

@@ -16,6 +16,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
@@ -26,22 +27,25 @@ import (
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
+	"stayline/internal/sounds"
 	"stayline/internal/store"
 	"stayline/internal/store/memory"
+	"stayline/internal/voicemail"
 )
 
 // harness is three nodes' admin services over one in-memory store.
 type harness struct {
 	*testing.T
-	store    store.Client
-	ledger   *ledgertest.Log
-	sessions map[ident.Incarnation]*ledger.Session
-	view     atomic.Pointer[cluster.View]
-	nodes    []*testNode
-	secret   keys.Secret
-	token    api.Token
-	client   *api.Client
-	records  []records.Record
+	store     store.Client
+	ledger    *ledgertest.Log
+	sessions  map[ident.Incarnation]*ledger.Session
+	view      atomic.Pointer[cluster.View]
+	nodes     []*testNode
+	secret    keys.Secret
+	token     api.Token
+	client    *api.Client
+	records   []records.Record
+	mailboxes voicemail.Mailboxes
 }
 
 type testNode struct {
@@ -90,10 +94,11 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newHarness(t *testing.T) *harness {
+func newEmptyHarness(t *testing.T) *harness {
 	h := &harness{T: t, store: memory.New(), ledger: ledgertest.New(), sessions: map[ident.Incarnation]*ledger.Session{}}
 	secret, log := keys.NewSecret(), slog.New(slog.DiscardHandler)
 	h.secret, h.token = secret, must(RootToken(secret))
+	h.mailboxes = voicemail.Mailboxes{Notebook: ledger.Notebook{Log: h.ledger}, Files: &memoryFiles{}}
 	h.view.Store(new(cluster.View))
 	go h.store.Mirror(t.Context(), cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
 		h.view.Store(must(h.view.Load().With(rev, changes)))
@@ -118,6 +123,7 @@ func newHarness(t *testing.T) *harness {
 		serving.Go(func() {
 			if err := Serve(ctx, Config{
 				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, Ledger: h.ledger, View: h.view.Load, Records: h, Members: quickMembers{},
+				Mailboxes:    h.mailboxes,
 				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Waiting: node.waiting, Troubles: &node.troubles, Log: log,
 			}); err != nil {
 				t.Error(err)
@@ -132,6 +138,11 @@ func newHarness(t *testing.T) *harness {
 	for _, address := range addresses {
 		h.eventually("the node is ready", func() bool { return h.client.At(address).Ready(t.Context()) == nil })
 	}
+	return h
+}
+
+func newHarness(t *testing.T) *harness {
+	h := newEmptyHarness(t)
 	must(h.client.Change(t.Context(), directory.Change{
 		File: directory.File{Trunks: []directory.Trunk{{Name: "main", Host: "192.0.2.1", Username: "u", Password: "carrier-secret"}}},
 		Phones: []directory.PhoneRow{
@@ -187,4 +198,30 @@ type quickMembers struct{ Members }
 
 func (quickMembers) Patiently(ctx context.Context, least time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, least)
+}
+
+func (h *harness) upgraded() *harness {
+	h.write(cluster.StartAt(level.Highest)...)
+	h.eventually("the level is raised", func() bool { return h.view.Load().Level == level.Highest })
+	return h
+}
+
+type memoryFiles struct {
+	audio sync.Map
+	full  atomic.Bool
+}
+
+func (m *memoryFiles) Save(_ context.Context, file sounds.File, audio []byte) error {
+	if m.full.Load() {
+		return voicemail.ErrUnavailable
+	}
+	m.audio.Store(file.Name(), audio)
+	return nil
+}
+
+func (m *memoryFiles) Load(_ context.Context, file sounds.File) ([]byte, error) {
+	if audio, saved := m.audio.Load(file.Name()); saved {
+		return audio.([]byte), nil
+	}
+	return nil, sounds.ErrMissing
 }

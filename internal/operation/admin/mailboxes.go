@@ -114,7 +114,12 @@ func (s *voicemailAPI) putGreeting(ctx context.Context, in *greetingInput) (*non
 	return nil, voicemailRefusal(s.SetGreeting(ctx, state.Box, audio))
 }
 
-func (s *voicemailAPI) exportNotes(ctx context.Context, in *Paging) (api.Page[api.Note], error) {
+type notesInput struct {
+	Paging
+	WithoutSound bool `query:"without_sound" doc:"Leave out messages, greetings and recordings."`
+}
+
+func (s *voicemailAPI) exportNotes(ctx context.Context, in *notesInput) (api.Page[api.Note], error) {
 	page := api.Page[api.Note]{Items: []api.Note{}}
 	from, err := in.after()
 	if err != nil {
@@ -124,7 +129,11 @@ func (s *voicemailAPI) exportNotes(ctx context.Context, in *Paging) (api.Page[ap
 	if err != nil {
 		return page, err
 	}
-	items, next, err := s.Export(ctx, dir, from, in.Limit)
+	export := s.Export
+	if in.WithoutSound {
+		export = s.ExportSettings
+	}
+	items, next, err := export(ctx, dir, from, in.Limit)
 	for _, item := range items {
 		page.Items = append(page.Items, api.Note{Key: item.Note.Key, Value: item.Note.Value, Audio: item.Audio, Lost: item.File != nil && item.Audio == nil})
 	}

@@ -4,13 +4,19 @@ import (
 	"context"
 	"net/http"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/base/level"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
+	"stayline/internal/store"
 )
 
-const maxRestoreBytes = 64 << 20
+const (
+	maxRestoreBytes = 64 << 20
+	restorationKey  = "restoration"
+	maxBackupName   = 255
+)
 
 func (s *selfAPI) identity(ctx context.Context, _ *none) (api.Identity, error) {
 	current, err := s.upgrade.level(ctx)
@@ -39,4 +45,37 @@ func (s *recordsAPI) restoreRecords(ctx context.Context, in *body[[]records.Reco
 		return nil, err
 	}
 	return nil, archive.Restore(ctx, s.Ledger, in.Body)
+}
+
+// markRestore keeps a cluster to one backup, since a second one would only add to the first.
+func (s *provisioningAPI) markRestore(ctx context.Context, in *body[api.Restoration]) (known api.Restoration, _ error) {
+	if in.Body.Backup == "" || len(in.Body.Backup) > maxBackupName {
+		return known, refuse(http.StatusUnprocessableEntity, "backup must have between 1 and %d bytes", maxBackupName)
+	}
+	err := s.upgrade.allows(ctx, func(l level.Level) error {
+		if err := l.Require(level.Three, "the mark of a restore"); err != nil {
+			return refuse(http.StatusConflict, "%v", err)
+		}
+		return nil
+	})
+	for read := (store.Cond{Key: restorationKey}); err == nil; {
+		var result store.Result
+		result, err = s.Store.Do(ctx, store.Txn{
+			If: []store.Cond{read}, Then: []store.Op{{Key: restorationKey, Value: codec.Encode(in.Body)}}, Reads: []store.Query{{Key: restorationKey}},
+		})
+		if err != nil {
+			break
+		}
+		entry := result.Pages[0].Entries[0]
+		switch known, err = codec.Decode[api.Restoration](entry.Value); {
+		case err != nil:
+		case known.Backup != in.Body.Backup:
+			err = refuse(http.StatusConflict, "nothing was restored: this cluster has taken another backup, that of %s; "+
+				"make a new cluster with `stayline init`, or add just the records with --records-only", known.Backup)
+		case known.Settled || !in.Body.Settled:
+			return known, nil
+		}
+		read.Rev = entry.Rev
+	}
+	return known, err
 }

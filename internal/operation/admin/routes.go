@@ -45,6 +45,7 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "POST /v1/records/refused/{id}/resend", summary: "Send a refused record again; it has been taken once it is not listed"}, s.records.resendRefused)
 	register(r, route{pattern: "GET /v1/records.csv", summary: "Get call records as one CSV file", access: tenants, timeout: -1}, s.records.recordsCSV)
 	register(r, route{pattern: "POST /v1/records", summary: "Add call records from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.records.restoreRecords)
+	handle(r, route{pattern: "PUT /v1/restore", summary: "Say which backup is being restored; a cluster takes only one", access: secret}, s.provisioning.markRestore)
 	handle(r, route{pattern: "GET /v1/identity", summary: "Get what tells this cluster from one with another secret"}, s.self.identity)
 
 	handle(r, route{pattern: "GET /v1/members", summary: "List the store's members"}, s.members.listMembers)

@@ -1,9 +1,6 @@
 package directory
 
-import (
-	"bytes"
-	"encoding/json"
-)
+import "encoding/json"
 
 // Parts passes a complete Export without its audio to a function, in files of about so many bytes of JSON. A thing may
 // refer to one in a later part.
@@ -16,16 +13,6 @@ func (s *Snapshot) Parts(bytes int, take func(part File, last bool) error) error
 		}
 	}
 	return c.finish()
-}
-
-// Lacks counts the things of a complete Export that the snapshot does not have just so.
-func (s *Snapshot) Lacks(f File) (count int) {
-	f.each(func(t item) {
-		if !s.holds(t.ref) || !bytes.Equal(asJSON(t.value), asJSON(s.thing(t.ref))) {
-			count++
-		}
-	})
-	return count
 }
 
 func (s *Snapshot) holds(ref Ref) bool { return s.table.Get(ref.key()) != nil }

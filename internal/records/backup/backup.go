@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,7 @@ func Save(ctx context.Context, client *api.Client, path string, withVoicemail bo
 	summary := Summary{CompleteUntil: complete.Until}
 	err = write(path, func(file *writer) error {
 		err := client.Stream(ctx, api.Request{Path: "/v1/export/complete"}, func(body io.Reader) (err error) {
-			summary.Tenants, err = file.begin(header{Format: format + int(identity.Level), Cluster: identity.ID, LaterSecrets: identity.Others, CompleteUntil: complete.Until}, body)
+			summary.Tenants, err = file.begin(header{Format: format + int(identity.Level), Cluster: identity.ID, LaterSecrets: identity.Others, CompleteUntil: complete.Until, ID: rand.Text()}, body)
 			return err
 		})
 		if err != nil {
@@ -54,8 +55,8 @@ func Save(ctx context.Context, client *api.Client, path string, withVoicemail bo
 			}
 			summary.count(progress)
 		}
-		if withVoicemail && identity.Level >= level.Two {
-			if err := summary.saveNotes(ctx, client, file, progress); err != nil {
+		if identity.Level >= level.Two {
+			if err := summary.saveNotes(notesOf(ctx, client, withVoicemail), file, progress); err != nil {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@
 package backup
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,12 @@ type header struct {
 	Cluster       string    `json:"cluster"`
 	LaterSecrets  []string  `json:"later_secrets,omitempty"` // As api.Identity has them.
 	CompleteUntil time.Time `json:"complete_until"`
+	ID            string    `json:"id,omitempty"` // Random. Earlier releases wrote none.
+}
+
+// name tells the backup from every other.
+func (h header) name() string {
+	return fmt.Sprintf("%s (%s)", h.CompleteUntil.UTC().Format(time.RFC3339Nano), cmp.Or(h.ID, h.Cluster))
 }
 
 func (h header) level() level.Level { return level.Level(h.Format - format) }
@@ -60,8 +67,7 @@ func (FileError) BadInput() bool { return true }
 type writer struct {
 	file   *os.File
 	packed *gzip.Writer
-	// closed has the provisioning's counts of closed mailboxes, by tenant and extension.
-	closed map[[2]string]uint32
+	owners *owners
 }
 
 // write replaces the file only once all of it is on disk. Only its owner can read it.
@@ -99,15 +105,14 @@ func (w *writer) begin(head header, provisioning io.Reader) (int, error) {
 	if _, err := fmt.Fprintf(w.packed, "%s,%q:", text[:len(text)-1], provisioningField); err != nil {
 		return 0, err
 	}
+	w.owners = newOwners()
 	out, count := directory.NewFileWriter(w.packed), 0
 	rest, err := directory.ReadFile(json.NewDecoder(provisioning), receiver{out.Audio, func(tenant directory.Tenant) error {
 		count++
+		w.owners.add(tenant)
 		return out.Tenant(tenant)
 	}})
-	w.closed = map[[2]string]uint32{}
-	for _, former := range rest.FormerMailboxes {
-		w.closed[[2]string{former.Tenant, former.Extension}] = former.Closed
-	}
+	w.owners.finish(rest)
 	if err == nil {
 		err = out.Finish(rest)
 	}
@@ -133,6 +138,11 @@ type contents struct {
 	header
 	rest    directory.File
 	tenants int
+	owners  *owners
+
+	// Only a rehearsal gathers the notes without sound, and the prefixes of the recordings' later parts.
+	settings []api.Note
+	parted   map[string]bool
 }
 
 // read passes a file's music and tenants to a receiver, and then its entries to each.
@@ -150,6 +160,7 @@ func read(path string, to directory.Receiver, each func(entry) error) (head cont
 		return FileError{fmt.Errorf("%s is damaged or cut short, at line %d: %w", path, line, err)}
 	}
 	lines, pieces := json.NewDecoder(unpacked), map[string]bool{}
+	head.owners = newOwners()
 	var stopped error
 	var names []string
 	noting := receiver{func(name, encoded string) error {
@@ -157,6 +168,7 @@ func read(path string, to directory.Receiver, each func(entry) error) (head cont
 		return stopped
 	}, func(tenant directory.Tenant) error {
 		head.tenants++
+		head.owners.add(tenant)
 		names = append(names, tenant.Sounds()...)
 		stopped = to.Tenant(tenant)
 		return stopped
@@ -175,6 +187,7 @@ func read(path string, to directory.Receiver, each func(entry) error) (head cont
 	case missing >= 0:
 		return head, damaged(1, fmt.Errorf("it lacks the music %q", names[missing]))
 	}
+	head.owners.finish(head.rest)
 	for line := 2; ; line++ {
 		var next entry
 		err := lines.Decode(&next)
@@ -186,6 +199,9 @@ func read(path string, to directory.Receiver, each func(entry) error) (head cont
 		}
 		if err != nil {
 			return head, damaged(line, err)
+		}
+		if next.Note != nil && !head.owners.own(next.Note.Key) {
+			continue // Earlier releases saved such notes.
 		}
 		if err := each(next); err != nil {
 			return head, err

@@ -1,10 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
 	"encoding/json"
+	"iter"
 	"net/http"
 	"net/url"
+	"slices"
+	"strconv"
+	"strings"
 
 	"stayline/internal/ledger/notes"
 	"stayline/internal/operation/admin/api"
@@ -16,22 +22,81 @@ import (
 // notesPerRequest keeps a request for many small files well within its time.
 const notesPerRequest = 2000
 
-// saveNotes adds the tenants' messages, recordings, greetings and settings made by phone.
-func (s *Summary) saveNotes(ctx context.Context, client *api.Client, file *writer, progress func(Summary)) error {
-	for note, err := range api.List[api.Note](ctx, client, "/v1/notes", url.Values{}) {
-		if err == nil {
-			err = s.saveNote(note, file, progress)
+// noteLister yields those of a cluster's notes whose keys have a prefix, in order.
+type noteLister func(prefix string) iter.Seq2[api.Note, error]
+
+func notesOf(ctx context.Context, client *api.Client, withSound bool) noteLister {
+	return func(prefix string) iter.Seq2[api.Note, error] {
+		limit := api.MaxPage
+		if prefix != "" { // A longer page would bring the sound of whatever follows.
+			limit = 1
 		}
-		if err != nil {
-			return err
+		onward := api.Items(ctx, func(ctx context.Context, cursor string) (api.Page[api.Note], error) {
+			query := url.Values{"limit": {strconv.Itoa(limit)}, "cursor": {cmp.Or(cursor, base64.RawURLEncoding.EncodeToString([]byte(prefix)))}}
+			if !withSound {
+				query.Set("without_sound", "true")
+			}
+			return api.Fetch[api.Page[api.Note]](ctx, client, api.Request{Path: "/v1/notes", Query: query})
+		})
+		return func(yield func(api.Note, error) bool) {
+			for note, err := range onward {
+				if err == nil && !strings.HasPrefix(note.Key, prefix) || !yield(note, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// saveNotes adds the tenants' messages, recordings, greetings and settings made by phone.
+func (s *Summary) saveNotes(list noteLister, file *writer, progress func(Summary)) error {
+	parts := map[string][]string{} // The keys of the later parts that are saved, by their prefix.
+	save := func(note api.Note) error {
+		if prefix, is := partPrefix(note); is {
+			if slices.Contains(parts[prefix], note.Key) {
+				return nil
+			}
+			parts[prefix] = append(parts[prefix], note.Key)
+		}
+		return s.saveNote(note, file, progress)
+	}
+	// A recording's later parts sort before it, and so may have been passed before its call ended. They are then read again,
+	// and the recording after them, in case it is deleted meanwhile.
+	prefixes := []string{""}
+	for i := 0; i < len(prefixes); i++ {
+		for note, err := range list(prefixes[i]) {
+			if err != nil {
+				return err
+			}
+			if later := laterParts(note); i == 0 && len(parts[later.Prefix]) < later.Limit {
+				prefixes = append(prefixes, later.Prefix, note.Key)
+			} else if err := save(note); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
+// laterParts has no Limit unless the note is a recording of several parts.
+func laterParts(note api.Note) (later notes.Query) {
+	if r, is := recording.Read(stored(note)); is {
+		later, _ = r.LaterParts()
+	}
+	return later
+}
+
+// partPrefix returns the Prefix of the laterParts to which a note belongs.
+func partPrefix(note api.Note) (string, bool) {
+	_, first := recording.Read(stored(note))
+	return note.Key[:strings.LastIndexByte(note.Key, '.')+1], !first && recording.FileOf(stored(note)) != nil
+}
+
+func stored(note api.Note) notes.Note { return notes.Note{Key: note.Key, Value: note.Value} }
+
 func (s *Summary) saveNote(note api.Note, file *writer, progress func(Summary)) error {
 	switch {
-	case file.predates(note):
+	case !file.owners.own(note.Key):
 		return nil
 	case note.Lost:
 		s.Lost = append(s.Lost, note.Key)
@@ -41,18 +106,11 @@ func (s *Summary) saveNote(note api.Note, file *writer, progress func(Summary)) 
 	return json.NewEncoder(file.packed).Encode(map[string]api.Note{noteField: note})
 }
 
-// predates reports whether the backup's provisioning is older than a note's mailbox. After a restore, that note would go
-// to whoever next had the extension.
-func (w *writer) predates(note api.Note) bool {
-	box, is := mailbox.BoxOf(note.Key)
-	return is && box.Earlier > w.closed[[2]string{box.Tenant.Name, box.Extension}]
-}
-
 func (s *Summary) countNote(note api.Note, progress func(Summary)) {
-	if _, is := recording.Read(notes.Note{Key: note.Key, Value: note.Value}); is {
+	if _, is := recording.Read(stored(note)); is {
 		s.Recordings++
 	}
-	if _, is := mailbox.ReadMessage(notes.Note{Key: note.Key, Value: note.Value}); is {
+	if _, is := mailbox.ReadMessage(stored(note)); is {
 		if s.Messages++; s.Messages%messagesProgressEvery == 0 {
 			progress(*s)
 		}
@@ -60,7 +118,7 @@ func (s *Summary) countNote(note api.Note, progress func(Summary)) {
 }
 
 func checkNote(note api.Note) error {
-	_, err := voicemail.NewItem(notes.Note{Key: note.Key, Value: note.Value}, note.Audio)
+	_, err := voicemail.NewItem(stored(note), note.Audio)
 	return err
 }
 

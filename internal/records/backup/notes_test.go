@@ -15,7 +15,8 @@ import (
 func TestABackupHasNoMailboxThatIsNewerThanItsProvisioning(t *testing.T) {
 	var summary Summary
 	nettest.Must(t, write(filepath.Join(t.TempDir(), "saved"), func(w *writer) error {
-		_, err := w.begin(header{Format: format}, strings.NewReader(`{"former_mailboxes": [{"tenant": "acme", "extension": "100", "closed": 1}]}`))
+		_, err := w.begin(header{Format: format}, strings.NewReader(`{"tenants": [{"name": "acme", "phones": [{"extension": "100", "voicemail": {}}]}],
+			"former_mailboxes": [{"tenant": "acme", "extension": "100", "closed": 1}]}`))
 		for earlier := range uint32(3) {
 			draft := mailbox.Draft{Box: mailbox.Box{Tenant: notes.Tenant{Name: "acme"}, Extension: "100", Earlier: earlier}, ID: sounds.ID{Call: "c", Take: earlier}}
 			for _, note := range draft.Deliver(sounds.File{ID: draft.ID, Samples: 8000}).Put {

@@ -45,7 +45,7 @@ func restoreParts(t *testing.T, cluster, saved *directory.Snapshot, changes int)
 	}
 	cluster, _, err = cluster.With(directory.Change{File: directory.File{Audio: saved.Export(true).Audio}, Restored: true, Unfinished: true})
 	nettest.Must(t, err)
-	err = load(saved, 1, func(change directory.Change) error {
+	err = present.load(1, func(change directory.Change) error {
 		if changes--; changes < 0 {
 			return errInterrupted
 		}

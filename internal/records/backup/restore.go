@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"sync"
@@ -35,57 +33,111 @@ func Restore(ctx context.Context, client *api.Client, path string, recordsOnly b
 		err := l.salvage(ctx, path, recordsOnly)
 		return l.Summary, err
 	}
-	skipping := receiver{func(string, string) error { return ctx.Err() }, func(directory.Tenant) error { return ctx.Err() }}
-	loading, provision := skipping, func() error { return nil }
+	restore := l.restoreAll
 	if recordsOnly {
-		saved, err := read(path, skipping, func(entry) error { return ctx.Err() })
-		if err == nil {
-			_, err = l.admit(ctx, saved.header)
-		}
-		if err != nil {
-			return Summary{}, err
-		}
-		l.CompleteUntil = saved.CompleteUntil
-	} else {
-		saved, wanted, err := rehearse(ctx, path)
-		if err == nil {
-			err = l.expectEmpty(ctx, saved.header, wanted)
-		}
-		if err != nil {
-			return Summary{}, err
-		}
-		l.CompleteUntil, l.Tenants = saved.CompleteUntil, saved.tenants
-		loading.audio = func(name, encoded string) error { return l.addSound(ctx, name, encoded) }
-		provision = sync.OnceValue(func() error { return l.provision(ctx, wanted) })
+		restore = l.restoreRecords
 	}
-	_, err := read(path, loading, func(next entry) error {
-		switch err := provision(); {
-		case err != nil || next.Note != nil && recordsOnly:
-			return err
-		case next.Note != nil:
-			return l.addNote(ctx, *next.Note)
-		}
-		return l.addRecord(ctx, next.Record)
-	})
-	if err == nil {
-		err = provision()
-	}
+	err := restore(ctx, path)
 	if err == nil {
 		err = l.flush(ctx)
 	}
 	return l.Summary, err
 }
 
+func skipping(ctx context.Context) receiver {
+	return receiver{func(string, string) error { return ctx.Err() }, func(directory.Tenant) error { return ctx.Err() }}
+}
+
+func (l *loader) restoreRecords(ctx context.Context, path string) error {
+	saved, err := read(path, skipping(ctx), func(entry) error { return ctx.Err() })
+	if err == nil {
+		_, err = admit(ctx, l.client, saved.header)
+	}
+	if err != nil {
+		return err
+	}
+	l.CompleteUntil = saved.CompleteUntil
+	_, err = read(path, skipping(ctx), func(next entry) error {
+		if next.Note != nil {
+			return nil
+		}
+		return l.addRecord(ctx, next.Record)
+	})
+	return err
+}
+
+func (l *loader) restoreAll(ctx context.Context, path string) error {
+	saved, wanted, err := rehearse(ctx, path)
+	if err != nil {
+		return err
+	}
+	to, err := claim(ctx, l.client, saved, wanted)
+	if err == nil && !to.Settled {
+		err = l.settle(ctx, to, saved.settings)
+	}
+	if err != nil {
+		return err
+	}
+	l.CompleteUntil, l.Tenants = saved.CompleteUntil, saved.tenants
+	loading, provision := skipping(ctx), sync.OnceValue(func() error { return l.provision(ctx, to.present) })
+	loading.audio = func(name, encoded string) error { return l.addSound(ctx, name, encoded) }
+	_, err = read(path, loading, func(next entry) error {
+		switch err := provision(); {
+		case err != nil:
+			return err
+		case next.Note == nil:
+			return l.addRecord(ctx, next.Record)
+		}
+		// A recording that was deleted during the backup may have left parts, which nothing would ever delete.
+		if prefix, isPart := partPrefix(*next.Note); isSetting(*next.Note) || isPart && !saved.parted[prefix] {
+			return nil
+		}
+		return l.addNote(ctx, *next.Note)
+	})
+	if err != nil {
+		return err
+	}
+	return provision()
+}
+
+// isSetting reports whether a note has no sound, not even in later parts.
+func isSetting(note api.Note) bool { return len(note.Audio) == 0 && laterParts(note).Limit == 0 }
+
+// settle puts queues' counts, PINs and agents' statuses in place, before the provisioning lets any call use or change them.
+func (l *loader) settle(ctx context.Context, to *target, settings []api.Note) error {
+	for _, note := range settings {
+		if err := l.addNote(ctx, note); err != nil {
+			return err
+		}
+	}
+	if err := l.flush(ctx); err != nil {
+		return err
+	}
+	to.Settled = true
+	return to.mark(ctx)
+}
+
 // rehearse refuses a file of which a cluster would refuse any part, and returns its provisioning.
 func rehearse(ctx context.Context, path string) (contents, *directory.Snapshot, error) {
-	rehearsal := directory.NewRehearsal()
+	rehearsal, parted := directory.NewRehearsal(), map[string]bool{}
+	var settings []api.Note
 	saved, err := read(path, receiver{
 		func(name, encoded string) error { return cmp.Or(ctx.Err(), rehearsal.Audio(name, encoded)) },
 		func(tenant directory.Tenant) error { return cmp.Or(ctx.Err(), rehearsal.Tenant(tenant)) },
-	}, func(entry) error { return ctx.Err() })
+	}, func(next entry) error {
+		switch {
+		case next.Note == nil:
+		case isSetting(*next.Note):
+			settings = append(settings, *next.Note)
+		case laterParts(*next.Note).Limit > 0:
+			parted[laterParts(*next.Note).Prefix] = true
+		}
+		return ctx.Err()
+	})
 	if err != nil {
 		return saved, nil, err
 	}
+	saved.settings, saved.parted = settings, parted
 	wanted, err := rehearsal.Finish(saved.rest)
 	if err != nil {
 		return saved, nil, FileError{fmt.Errorf("nothing was restored: %s has provisioning that is not valid:\n%w", path, err)}
@@ -106,44 +158,12 @@ type loader struct {
 	bytes   int
 }
 
-// admit refuses a backup from above the cluster's level, and returns the cluster's identity.
-func (l *loader) admit(ctx context.Context, head header) (api.Identity, error) {
-	identity, err := identify(ctx, l.client)
-	if err == nil {
-		err = identity.Level.Require(head.level(), "nothing was restored: this backup")
-	}
-	return identity, err
-}
-
-// expectEmpty refuses a cluster into which the backup must not be loaded.
-func (l *loader) expectEmpty(ctx context.Context, head header, wanted *directory.Snapshot) error {
-	identity, err := l.admit(ctx, head)
-	if err != nil {
-		return err
-	}
-	// A new store counts incarnations and epochs from 1 again. Only new keys keep what the old cluster's
-	// servers, packets, nonces and tokens say from passing for current.
-	if identity.SharesASecret(api.Identity{ID: head.Cluster, Others: head.LaterSecrets}) {
-		return errors.New("nothing was restored: this cluster has the secret of the one that was backed up; " +
-			"make a new cluster with `stayline init`, or add just the records with --records-only")
-	}
-	var present *survey
-	err = l.client.Stream(ctx, api.Request{Path: "/v1/export/complete"}, func(body io.Reader) (err error) {
-		present, err = surveyOf(body, wanted)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return present.refusal()
-}
-
 // provision loads all that may name the sounds, which have been added.
-func (l *loader) provision(ctx context.Context, wanted *directory.Snapshot) error {
+func (l *loader) provision(ctx context.Context, present *survey) error {
 	if err := l.flush(ctx); err != nil {
 		return err
 	}
-	return load(wanted, partBytes, func(change directory.Change) error {
+	return present.load(partBytes, func(change directory.Change) error {
 		_, err := l.client.Change(ctx, change)
 		return err
 	})

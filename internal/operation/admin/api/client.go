@@ -151,7 +151,7 @@ func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host = "https", address
-	request.Header.Set("Authorization", "Bearer "+string(c.token))
+	c.introduce(request)
 	return c.transport.RoundTrip(request)
 }
 
@@ -209,7 +209,7 @@ func (c *Client) send(ctx context.Context, address string, request Request, body
 	if err != nil {
 		return err
 	}
-	outgoing.Header.Set("Authorization", "Bearer "+string(c.token))
+	c.introduce(outgoing)
 	outgoing.Header.Set("Content-Type", "application/json")
 	if request.Key != "" {
 		outgoing.Header.Set("Idempotency-Key", request.Key)

@@ -172,7 +172,7 @@ func (a *alarm) tell(s *step, desk Phone, devices []registrar.Contact) {
 	tenant, _ := s.Directory.Tenant(a.Alert.Tenant)
 	text := fmt.Sprintf("EMERGENCY: %s has called %s. Call back on %s.", cmp.Or(a.Alert.Name, "The phone")+" at "+a.Alert.Extension, a.Alert.Number, cmp.Or(a.Alert.Callback, "no number"))
 	for _, contact := range devices {
-		if way, found := path.ToPhone(s.View, s.Home, contact); found && s.legsSoFar() < maxLegs/2 {
+		if way, found := path.ToPhone(s.View, s.Home, contact); found {
 			l := s.addLeg(leg.Clearing, routing.Party{Tenant: desk.Tenant, Extension: desk.Extension}, way)
 			l.CallID, l.Ours, l.Target = s.NewCallID(), true, contact.URI
 			l.Local, l.Remote = nameAddress("Emergency call", sip.URI(a.Alert.Extension, tenant.Domain)), "<"+sip.URI(desk.Extension, tenant.Domain)+">"

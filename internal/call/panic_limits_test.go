@@ -52,11 +52,7 @@ func TestAPanicGroupOfAnySizeTriesEveryEmergencyTrunk(t *testing.T) {
 	for each, devices := range map[int]int{65: 0, 45: 3} {
 		scripted(t, func(w *world) {
 			w.provision(withStaff(each))
-			for i := range 2 * each * devices {
-				e := w.phone(fmt.Sprint(3000 + i/devices))
-				e.Flow.Remote = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 5060)
-				e.flows[0] = e.Flow
-			}
+			w.addStaff(each, devices)
 			first, spare := w.carrier("first"), w.carrier("second")
 			a := w.phone("101").Dial("555")
 			refusing := w.rings(first)
@@ -66,5 +62,28 @@ func TestAPanicGroupOfAnySizeTriesEveryEmergencyTrunk(t *testing.T) {
 			b.Answer()
 			w.talks(a, b)
 		})
+	}
+}
+
+func TestTheDeskIsToldOfACallToAPanicGroupOfAnySize(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			withStaff(45)(f)
+			f.Tenants[0].EmergencyNotify = []string{"102"}
+		})
+		desk := w.phone("102")
+		w.addStaff(45, 3)
+		w.carrier("first").OnCall = (*calltest.Call).Ring
+		w.phone("101").Dial("555")
+		w.wait(2 * time.Second)
+		expect(w, "the desk's messages", len(desk.Requests(sipgo.MESSAGE)), 1)
+	})
+}
+
+func (w *world) addStaff(each, devices int) {
+	for i := range 2 * each * devices {
+		e := w.phone(fmt.Sprint(3000 + i/devices))
+		e.Flow.Remote = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 5060)
+		e.flows[0] = e.Flow
 	}
 }

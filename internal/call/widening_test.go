@@ -84,3 +84,11 @@ func TestATransfersTargetIsOfferedKeysAtTheRateOfG711(t *testing.T) {
 		expect(w, "an offer of keys at 8 kHz", strings.Contains(string(w.rings(carrier).Invite.Body()), "telephone-event/8000"), true)
 	})
 }
+
+func TestAnOfferThatIsWidenedToOpusHasKeysAtItsRate(t *testing.T) {
+	scripted(t, func(w *world) {
+		app, caller := only(w.phone("101"), opus), w.phone("100")
+		caller.Dial("101")
+		expect(w, "keys at 48 kHz", strings.Contains(string(w.stillRings(app).Invite.Body()), "telephone-event/48000"), true)
+	})
+}

@@ -224,6 +224,8 @@ type Report struct {
 	// PayloadType is that of the last of those packets.
 	PayloadType uint8     `cbor:"21,keyasint,omitempty"`
 	Reception   Reception `cbor:"140,keyasint,omitzero" level:"1"`
+	// SinceKey is how long before At a key was last down, if the anchor collects keys and has had one.
+	SinceKey time.Duration `cbor:"210,keyasint,omitempty" level:"3"`
 
 	// The rest are reported at once, and then every RepeatEvery until a Spec shows that the call has acted on them.
 

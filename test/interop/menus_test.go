@@ -144,6 +144,7 @@ func (s *site) leaveMessages(ann *phone, strike fault) {
 	time.Sleep(3 * time.Second)
 	ann.hangsUp()
 	s.hasMessages("new new")
+	s.settled()
 }
 
 func (s *site) hearMessages(ann *phone, strike fault) {

@@ -63,7 +63,13 @@ func newSite(t *testing.T, mode config.AddressMode) *site {
 }
 
 func newSiteOn(t *testing.T, mode config.AddressMode, layout network.Config, settings ...func(*config.Node)) *site {
-	s := &site{t: t, dir: t.ArtifactDir(), domain: domain, nextHost: servers, repair: func() {}}
+	s := &site{t: t, dir: nettest.MemoryDir(t), domain: domain, nextHost: servers, repair: func() {}}
+	artifacts := t.ArtifactDir()
+	t.Cleanup(func() { // A phone that waits for a disk types late, so its files go there only at the end.
+		if t.Failed() {
+			t.Log("the phones' files are copied to", artifacts, os.CopyFS(artifacts, os.DirFS(s.dir)))
+		}
+	})
 	var err error
 	layout.Sites = make([]int, servers+clients)
 	s.net, err = network.New(t.Context(), layout)

@@ -11,6 +11,9 @@ import (
 	"stayline/internal/sip/session"
 )
 
+// opusKeypad has keys at the rate of Opus (RFC 4733 §2.1).
+var opusKeypad = sdp.Codec{Type: 110, Name: "telephone-event/48000"}
+
 // Mixable reports whether the end talks in a codec that a mixer has.
 func (l *Leg) Mixable() bool {
 	codecs := l.Session.Codecs()
@@ -66,6 +69,8 @@ func (l *Leg) widest(view *cluster.View, codecs sdp.Codecs) sdp.Codecs {
 	switch {
 	case Playable(codecs) == nil || !mayConvert(view, l.Place.Emergency):
 		return codecs
+	case l.IsPhone() && !codecs.Has(sdp.Opus):
+		return codecs.WithRenumbered(PlayerOffer).WithRenumbered(sdp.Codecs{opusKeypad})
 	case l.IsPhone() || l.Place.Emergency:
 		return codecs.WithRenumbered(PlayerOffer)
 	}

@@ -48,6 +48,7 @@ type event struct {
 	media.Press
 	timestamp          uint32
 	sequence, duration uint16
+	endedAt            uint16 // The sequence number of its first end packet.
 	marked, ended      bool
 }
 
@@ -104,7 +105,8 @@ func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
 	case ahead <= 0 && last.Key != 0 && last.SSRC == e.SSRC && int16(e.sequence-last.sequence) < 0:
 		l.gap() // A later press has overtaken all of it.
 	default:
-		e.Fresh = !hidden && last.Key != 0 // The first may be a copy of one that the last holder heard.
+		// The first may be the rest of one that the last holder heard, or a copy of its start.
+		e.Fresh = !hidden && (last.Key != 0 || e.marked && now-l.opened > hidingTime)
 		copy(l.recent[1:], l.recent[:])
 		*last = e
 		l.add(e.Press)
@@ -119,6 +121,14 @@ func (l *Listener) Listen(now time.Duration) bool {
 		l.gap()
 	}
 	return l.count != before
+}
+
+// SinceKey returns how long ago a key was last down, or 0 if none was.
+func (l *Listener) SinceKey(now time.Duration) time.Duration {
+	if !l.line.hasPressed {
+		return 0
+	}
+	return max(now-l.line.pressed, 1)
 }
 
 // advance returns how far the packet is ahead of those before it.
@@ -148,16 +158,30 @@ func parseEvent(p packet.RTP) (e event, ok bool) {
 	}
 	return event{
 		Press: media.Press{Key: key, SSRC: p.SSRC(), Timestamp: p.Timestamp()}, timestamp: p.Timestamp(),
-		sequence: p.Sequence(), duration: binary.BigEndian.Uint16(payload[2:]), marked: p.Marked(), ended: payload[1]&0x80 != 0,
+		sequence: p.Sequence(), endedAt: p.Sequence(), duration: binary.BigEndian.Uint16(payload[2:]), marked: p.Marked(), ended: payload[1]&0x80 != 0,
 	}, true
 }
 
 // extend takes a further packet of this press.
 func (r *event) extend(e event) {
 	if int16(e.sequence-r.sequence) > 0 {
-		e.Press, e.ended = r.Press, e.ended || r.ended
+		if e.Press = r.Press; r.ended {
+			e.ended, e.endedAt, e.duration = true, r.endedAt, max(e.duration, r.duration)
+		}
 		*r = e
 	}
+}
+
+// precedes reports whether a later packet begins another press of the key, whatever its timestamp. Some ends give all presses
+// the same. An update that has only changed places with one of the end packets does not.
+func (r *event) precedes(e event) bool {
+	switch {
+	case e.ended:
+		return false
+	case e.marked:
+		return r.ended || e.duration < r.duration
+	}
+	return r.ended && e.sequence-r.endedAt >= hidingLoss && e.duration <= r.duration/2
 }
 
 // includes reports whether a packet is of this press. Some ends cut segments short, and some advance the timestamp in each packet.
@@ -165,7 +189,7 @@ func (r *event) includes(e event) bool {
 	switch after := int16(e.sequence - r.sequence); {
 	case e.Key != r.Key || e.SSRC != r.SSRC:
 		return false
-	case after > 0 && !e.ended && (r.ended || e.marked && e.duration < r.duration): // Some ends give every press one timestamp.
+	case after > 0 && r.precedes(e):
 		return false
 	case e.Continues(r.Press) || e.timestamp-r.Timestamp <= r.timestamp-r.Timestamp:
 		return true

@@ -271,3 +271,28 @@ func TestAFollowerBeginsEachPressOnceAndKnowsItsLength(t *testing.T) {
 		t.Error(lengths)
 	}
 }
+
+func TestAnUpdateThatChangesPlacesWithAnEndPacketIsNoPress(t *testing.T) {
+	for behind := 1; behind <= 3; behind++ {
+		p := &phone{step: 160}
+		p.send(eventType, true, 0, Event('1', 160, false))
+		for i := range 4 {
+			p.send(eventType, false, 0, Event('1', map[bool]uint16{true: 480, false: 640}[i == behind], i != behind))
+		}
+		if got := typed(p.packets); got != "1" {
+			t.Errorf("behind %d end packets: %q", behind, got)
+		}
+	}
+}
+
+func TestTheFirstPressAfterATakeoverCountsThoughItHasTheLastOnesTimestamp(t *testing.T) {
+	p, c := &phone{}, caller{keys: media.Keys{On: true}}
+	p.press('2', 4)
+	c.listen(New(1, c.keys, false, 0), p.packets)
+	p.packets = nil
+	p.talk(50)
+	p.press('2', 4)
+	if c.listen(New(2, c.keys, true, 0), p.packets); c.typed != "2?2" {
+		t.Errorf("%q", c.typed)
+	}
+}

@@ -57,8 +57,8 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 		report.Sent = a.srtp.out.Sent()
 	}
 	a.learn(now) // A rest, or the end of a doubt, comes with no packet.
-	if s := a.answering; s != nil && s.listener != nil && !a.orders.holds && s.listener.Listen(now) {
-		a.hasNews = true
+	if s := a.answering; s != nil && s.listener != nil {
+		a.hasNews, report.SinceKey = !a.orders.holds && s.listener.Listen(now) || a.hasNews, s.listener.SinceKey(now)
 	}
 	repeats := a.answering != nil && a.answering.fill(&report) && now >= a.answering.repeatAt
 	if report.Handshake = a.handshakeNews(); report.Handshake != nil {

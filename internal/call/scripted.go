@@ -213,8 +213,22 @@ func (p *scripted) take(s *step, event Event) {
 		p.Unheard(s.Now.Sub(txn.Latest(e.LastAlive, e.RelayedUntil)))
 	}
 	if p.followQueue(s, event); isFault(event) {
-		p.Interrupted(s.Now)
+		p.Interrupted(faultsStart(event), s.Now)
 	}
+}
+
+func faultsStart(event Event) time.Time {
+	switch e := event.(type) {
+	case Adopted:
+		return e.LastAlive
+	case Moved:
+		return e.LastAlive
+	case Resumed:
+		return e.Since
+	case Unreached:
+		return e.Since
+	}
+	return time.Time{}
 }
 
 func isFault(event Event) bool {

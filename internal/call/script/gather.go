@@ -10,6 +10,8 @@ import (
 
 const (
 	maxKeys = 32
+	// longPress is the shortest that is worth a further save.
+	longPress = 300 * time.Millisecond
 	// spoiledPause is how long a caller whose entry is spoiled must pause before it is asked again.
 	spoiledPause = time.Second
 	urgentTime   = 5 * time.Second
@@ -72,6 +74,14 @@ func (s *Script) takeKeys(w World, p Program, v *Verb) bool {
 		}
 	}
 	return true
+}
+
+// heldUntil counts an entry's pause from when its last key came up, if that was held for long.
+func (s *Script) heldUntil(ago time.Duration, now time.Time) {
+	until := now.Add(keyTime - ago)
+	if ago > 0 && s.Doing() == Gathers && s.Phase == waiting && s.Entry.Keys != "" && until.Sub(s.Until) > longPress {
+		s.enter(waiting, until)
+	}
 }
 
 func (s *Script) spoil(w World) {

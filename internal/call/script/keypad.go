@@ -66,8 +66,8 @@ func (k *keypad) press(key byte, way Way, now time.Time) {
 }
 
 // interrupted keeps the time of a fault from counting against the keys that it held up. It returns how long those may take.
-func (k *keypad) interrupted(now time.Time) time.Duration {
-	abandoned := now.Sub(k.At) > txn.Timeout-txn.T2 // The phone may have sent an INFO's last copy.
+func (k *keypad) interrupted(since, now time.Time) time.Duration {
+	abandoned := now.Sub(txn.Latest(since, k.At)) > txn.Timeout-txn.T2 // The phone may have sent an INFO's last copy.
 	if k.Unechoed != "" {
 		k.At = now
 	}

@@ -377,6 +377,7 @@ func (s *Script) Report(r *media.Report, now time.Time) {
 		s.Prompt, s.effects.Save = media.Prompt{}, true
 	}
 	s.Entry.checked = s.Entry.checks > 0
+	s.heldUntil(r.SinceKey, now)
 	s.Recording.report(r.Taped, now)
 }
 
@@ -388,12 +389,13 @@ func (s *Script) Unheard(length time.Duration) {
 }
 
 // Interrupted says that a fault may have held up the caller's keys, or an answer. What waits for them gets more time.
-func (s *Script) Interrupted(now time.Time) {
+// Since is zero if the fault's start is unknown.
+func (s *Script) Interrupted(since, now time.Time) {
 	if s.Keypad.Anchor.Listener == 0 && s.Answering { // The next anchor cannot know that it had a forerunner.
 		s.Press(string(media.Gap), ByAudio, now)
 	}
 	s.Recording.heard = now
-	patience := s.Keypad.interrupted(now)
+	patience := s.Keypad.interrupted(since, now)
 	switch doing := s.Doing(); {
 	case s.Until.IsZero():
 	case doing == Gathers && s.Verbs[0].Urgent:

@@ -23,6 +23,8 @@ const (
 type Recording struct {
 	recording.CallRecording
 	Runs [2][]trace.Run `json:"runs"`
+	// Marked has the packets with marks in place of stamps, which the ends of a supervised call send.
+	Marked [2][]trace.Run `json:"marked"`
 }
 
 // Pause is one that the lab ordered. A time is zero if the call ended first.
@@ -86,9 +88,9 @@ func (j *judge) judgeRecordings() {
 			rearranged[action.Call] = true
 		}
 	}
-	joined := map[trace.CallID][]*end{}
+	joined, retrievals := map[trace.CallID][]*end{}, map[trace.CallID]bool{}
 	for _, c := range j.calls {
-		if c.Parent != 0 {
+		if retrievals[c.ID] = c.Kind == trace.Retrieval; c.Parent != 0 {
 			joined[c.Parent], rearranged[c.ID], rearranged[c.Parent] = append(joined[c.Parent], c.ends...), true, true
 		}
 	}
@@ -96,7 +98,7 @@ func (j *judge) judgeRecordings() {
 	for _, c := range j.calls {
 		if len(c.records) > 0 {
 			id := c.records[0].ID
-			recordedCall{j, c, slices.Concat(c.ends, joined[c.ID]), pauses[id], rearranged[c.ID]}.judge(files[id])
+			recordedCall{j, c, slices.Concat(c.ends, joined[c.ID]), pauses[id], retrievals, rearranged[c.ID]}.judge(files[id])
 		}
 	}
 }
@@ -107,14 +109,15 @@ type recordedCall struct {
 	*call
 	speakers   []*end // With those of its consultations.
 	pauses     []Pause
-	rearranged bool // It was held, parked or transferred.
+	retrievals map[trace.CallID]bool // All of the run's.
+	rearranged bool                  // It was held, parked or transferred.
 }
 
 func (c recordedCall) judge(files []*Recording) {
 	wanted, due := false, period{math.MaxInt64, c.Ended}
 	for _, e := range c.speakers {
 		recorded := c.j.scenario.Recorded(e.Party.Phone)
-		if wanted = wanted || recorded; recorded && e.Answered != 0 && e.Audio.Accepted > 0 && e.Call == c.ID && c.Answered != 0 {
+		if wanted = wanted || recorded; recorded && e.Answered != 0 && e.Audio.Accepted > 0 && c.covers(e) && c.Answered != 0 {
 			due.from = min(due.from, max(e.Answered, c.Answered))
 		}
 	}
@@ -128,12 +131,21 @@ func (c recordedCall) judge(files []*Recording) {
 	}
 }
 
+// covers reports whether an end's talk belongs in this call's file. Whoever retrieves a parked call talks in that one.
+func (c recordedCall) covers(e *end) bool {
+	if c.Kind == trace.Retrieval {
+		return false
+	}
+	return e.Call == c.ID || c.retrievals[e.Call]
+}
+
 // excused lists the pauses, and the times in which an end heard nothing.
 func (c recordedCall) excused() (all []period) {
 	for _, p := range c.pauses {
 		all = append(all, period{p.Ordered, cmp.Or(p.Resumed, math.MaxInt64)})
 	}
 	for _, e := range c.speakers {
+		all = append(all, e.connecting())
 		for _, gap := range e.gaps {
 			all = append(all, period{gap.From, gap.To})
 		}
@@ -149,10 +161,11 @@ func (c recordedCall) judgeFile(r *Recording, due trace.Time) {
 		c.lacks(r, nil, period{due, r.at(0)}, math.MaxInt32)
 		c.lacks(r, nil, period{r.at(r.LengthMS), c.Ended}, math.MaxInt32)
 	}
-	unknown := len(r.Runs[0]) + len(r.Runs[1])
+	runs := [2][]trace.Run{c.runsOn(r, 0), c.runsOn(r, 1)}
+	unknown := len(runs[0]) + len(runs[1])
 	for _, e := range c.speakers {
-		foreign := func(run trace.Run) bool { return run.Speaker != trace.EndID(trace.CallID(e.ID).Recorded()) }
-		left, right := slices.DeleteFunc(slices.Clone(r.Runs[0]), foreign), slices.DeleteFunc(slices.Clone(r.Runs[1]), foreign)
+		foreign := func(run trace.Run) bool { return run.Speaker != e.recorded() }
+		left, right := slices.DeleteFunc(slices.Clone(runs[0]), foreign), slices.DeleteFunc(slices.Clone(runs[1]), foreign)
 		if unknown -= len(left) + len(right); len(left) > 0 && len(right) > 0 {
 			c.j.count(scenario.WrongRecordings, "the recording of %v has %v on both channels", c.call, e)
 		} else {
@@ -164,6 +177,37 @@ func (c recordedCall) judgeFile(r *Recording, due trace.Time) {
 	}
 }
 
+func (e *end) recorded() trace.EndID { return trace.EndID(trace.CallID(e.ID).Recorded()) }
+
+// connecting is the time in which a browser could neither speak nor hear yet.
+func (e *end) connecting() period {
+	return period{e.Answered, e.Answered.Add(time.Duration(e.Audio.Unconnected) * undisturbed)}
+}
+
+// sentBy returns the fewest packets that an end can have sent by a time.
+func (e *end) sentBy(at trace.Time) uint32 {
+	return uint32(e.Audio.Sent - min(e.Audio.Sent, uint64(max(0, e.Ended.Sub(at))/undisturbed)))
+}
+
+// runsOn returns a channel's. Marks are those of its last speaker, who has sent them without a pause until its end.
+func (c recordedCall) runsOn(r *Recording, channel int) []trace.Run {
+	runs := slices.Clone(r.Runs[channel])
+	speaker := slices.IndexFunc(c.speakers, func(e *end) bool {
+		if len(runs) == 0 {
+			return e.Answered != 0 && e.Caller == (channel == 0)
+		}
+		return e.recorded() == runs[len(runs)-1].Speaker
+	})
+	if speaker < 0 || c.Mix == 0 || c.Kind == trace.Conference {
+		return runs
+	}
+	e := c.speakers[speaker]
+	for _, run := range r.Marked[channel] {
+		runs = append(runs, trace.Run{Speaker: e.recorded(), From: run.From, To: run.To, First: e.sentBy(run.From) + 1, Last: e.sentBy(run.To)})
+	}
+	return runs
+}
+
 func (c recordedCall) judgeSpeaker(r *Recording, e *end, runs []trace.Run) {
 	for _, p := range c.pauses {
 		if p.Confirmed != 0 && slices.ContainsFunc(runs, func(run trace.Run) bool { return run.From < p.ResumeOrdered && run.To.Add(-undisturbed) > p.Confirmed }) {
@@ -172,8 +216,8 @@ func (c recordedCall) judgeSpeaker(r *Recording, e *end, runs []trace.Run) {
 	}
 	if !c.rearranged && e.Audio.Accepted > 0 { // It spoke from the file's start to its end.
 		start, end := r.at(0), min(r.at(r.LengthMS), c.Ended)
-		before, after := uint32(max(0, start.Sub(e.Answered))/undisturbed), uint64(max(0, e.Ended.Sub(end))/undisturbed)
-		runs = slices.Concat([]trace.Run{{To: start, Last: before}}, runs, []trace.Run{{From: end, First: uint32(e.Audio.Sent-min(after, e.Audio.Sent)) + 1}})
+		before := uint32(max(0, start.Sub(e.Answered)) / undisturbed)
+		runs = slices.Concat([]trace.Run{{To: start, Last: before}}, runs, []trace.Run{{From: end, First: e.sentBy(end) + 1}})
 	}
 	for i := 1; i < len(runs); i++ {
 		c.lacks(r, e, period{runs[i-1].To, runs[i].From}, int(runs[i].First)-int(runs[i-1].Last)-1)
@@ -189,8 +233,8 @@ func (c recordedCall) lacks(r *Recording, e *end, hole period, packets int) {
 	if lack := min(sent, hole.outside(nil)) - hole.inside(excused); lack > 0 && !c.j.unlimited(hole.from, hole.to) {
 		c.j.worst(scenario.RecordingGap, lack, "the recording of %v lacks what was said from %v to %v", c.call, hole.from, hole.to)
 	}
-	listed := hole.inside(r.gaps("lost", "hold", "pause"))
-	if e != nil && min(sent, hole.outside(nil))-listed >= leastListed {
+	listed := r.gaps("lost", "hold", "pause")
+	if e != nil && min(sent, hole.outside(nil))-hole.inside(append(listed, e.connecting())) >= leastListed {
 		c.j.count(scenario.WrongRecordings, "the recording of %v lacks %v from %v to %v, and does not say so", c.call, e, hole.from, hole.to)
 	}
 }

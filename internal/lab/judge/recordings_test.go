@@ -1,6 +1,7 @@
 package judge_test
 
 import (
+	"testing"
 	"time"
 
 	"stayline/internal/lab/judge"
@@ -31,12 +32,40 @@ func (y *story) pause(from, to float64) {
 	y.observed.Pauses = []judge.Pause{{Call: "c1", Ordered: at(from), Confirmed: at(from + 0.1), ResumeOrdered: at(to), Resumed: at(to + 0.1)}}
 }
 
+// supervised has marks in place of the stamps after the hole.
+func (y *story) supervised(from, to float64) *judge.Recording {
+	r := y.record(from, to)
+	y.calls[1].Mix, y.ends[movedEnd].Ended = 1, y.calls[1].Ended
+	r.Runs[0], r.Marked[0] = r.Runs[0][:1], []trace.Run{{From: r.Runs[0][1].From, To: r.Runs[0][1].To}}
+	return r
+}
+
+func TestARecordingNeedsNoStampThatWasNeverSent(t *testing.T) {
+	for name, doctor := range map[string]func(*story){
+		"a supervised call": func(y *story) { y.supervised(5, 5) },
+		"a retrieval":       func(y *story) { y.record(5, 5); y.calls[1].Kind, y.observed.Recordings = trace.Retrieval, nil },
+		"a browser's handshake": func(y *story) {
+			r := y.record(5, 5)
+			r.Runs[0] = r.Runs[0][1:]
+			y.ends[movedEnd].Audio.Unconnected = uint64(r.Runs[0][0].First - 1)
+		},
+	} {
+		y := newStory(t)
+		doctor(y)
+		if report := y.judge(); report.Verdict != judge.Pass {
+			t.Errorf("%s: %s", name, report.Summary())
+		}
+	}
+}
+
 func init() {
 	broken = append(broken, []doctored{
 		{"recording that lacks more than a second", scenario.RecordingGap, func(y *story) { y.record(5, 6.1) }},
 		{"recording that resumes late", scenario.RecordingGap, func(y *story) { y.record(3, 7.2); y.pause(3, 6) }},
 		{"recording that ends early", scenario.RecordingGap, func(y *story) { r := y.record(5, 5); r.Runs[0] = r.Runs[0][:1]; r.LengthMS = r.Gaps[0].OffsetMS }},
 		{"gap that is not listed", scenario.WrongRecordings, func(y *story) { y.record(5, 5.5).Gaps = nil }},
+		{"supervised call that lacks more than a second", scenario.RecordingGap, func(y *story) { y.supervised(5, 6.1) }},
+		{"supervised call's gap that is not listed", scenario.WrongRecordings, func(y *story) { y.supervised(5, 5.5).Gaps = nil }},
 		{"sound from a pause", scenario.WrongRecordings, func(y *story) { y.record(3, 5.9); y.pause(3, 6) }},
 		{"no recording", scenario.WrongRecordings, func(y *story) { y.record(5, 5); y.observed.Recordings = nil }},
 		{"two recordings", scenario.WrongRecordings, func(y *story) { y.record(5, 5); y.record(5, 5) }},

@@ -124,7 +124,7 @@ func readRuns(r *judge.Recording, body io.Reader) error {
 		channels[i%2] = append(channels[i%2], code)
 	}
 	for i, channel := range channels {
-		r.Runs[i] = audio.Runs(channel, trace.At(r.At))
+		r.Runs[i], r.Marked[i] = audio.Runs(channel, trace.At(r.At)), audio.MarkedRuns(channel, trace.At(r.At))
 	}
 	return nil
 }

@@ -168,6 +168,8 @@ type Counts struct {
 	Filtered  uint64 `json:"filtered,omitempty"` // Refused by the NAT, strict_source or SRTP.
 	Music     uint64 `json:"music,omitempty"`    // Audio that no endpoint sent.
 	DTMF      uint64 `json:"dtmf,omitempty"`
+	// Unconnected counts those of Sent that a browser could not send, since its first handshake had not ended.
+	Unconnected uint64 `json:"unconnected,omitempty"`
 }
 
 // Path is logged when an end's call is answered, and whenever one of its addresses changes after that.

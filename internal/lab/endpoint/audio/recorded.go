@@ -6,6 +6,8 @@ import (
 	"iter"
 	"time"
 
+	"github.com/zaf/g711"
+
 	"stayline/internal/lab/trace"
 )
 
@@ -22,9 +24,32 @@ func Recorded(audio []byte) map[trace.CallID]int {
 	return counts
 }
 
+// fewPackets may be missing within a run.
+const fewPackets = 3
+
+// MarkedRuns returns the stretches of a recording that have a loud mark in each packet. They have only their times.
+func MarkedRuns(audio []byte, began trace.Time) (runs []trace.Run) {
+	quiet := 0
+	for offset, code := range audio {
+		sample := g711.DecodeUlawFrame(code)
+		if sample == 0 {
+			quiet++
+			continue
+		}
+		if quiet >= firstMarkAt && sample > loudClick/2 && offset+1 < len(audio) && g711.DecodeUlawFrame(audio[offset+1]) == 0 {
+			at := began.Add(time.Duration(offset-firstMarkAt) * PacketTime / samples)
+			if len(runs) == 0 || at.Sub(runs[len(runs)-1].To) > fewPackets*PacketTime {
+				runs = append(runs, trace.Run{From: at})
+			}
+			runs[len(runs)-1].To = at.Add(PacketTime)
+		}
+		quiet = 0
+	}
+	return runs
+}
+
 // Runs returns the packets in a recording that began at the given time.
 func Runs(audio []byte, began trace.Time) (runs []trace.Run) {
-	const fewPackets = 3
 	for offset, found := range stampsIn(audio) {
 		if byte(found.counter) == pcmuSilence { // It may have been sent as the other zero.
 			continue

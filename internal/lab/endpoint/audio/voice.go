@@ -150,6 +150,9 @@ func (s *Stream) send(l *lane, packet []byte, payloadType uint8, marker bool, ti
 	const version2 = 0x80
 	v := &s.voice
 	if v.sequence++; !s.maySend(now) {
+		if s.counts.Unconnected+1 == s.counts.Sent {
+			s.counts.Unconnected++
+		}
 		return
 	}
 	packet[0], packet[1] = version2, payloadType

@@ -20,6 +20,32 @@ func (s *step) occupy(l *leg.Leg, tenant, agent string) {
 	}
 }
 
+// occupyHosted does so for each number by which a leg of the hunt was reached from another tenant.
+func (s *step) occupyHosted(l *leg.Leg) {
+	from := s.leg(s.Hunt.For).Party.Tenant
+	if s.Transfer != nil {
+		from = s.Transfer.Party.Tenant
+	}
+	for _, b := range slices.Backward(s.Hunt.Path(l.Place.Branch)) {
+		if b.Target.Tenant != from {
+			s.occupy(l, from, b.Target.Number)
+		}
+		from = b.Target.Tenant
+	}
+}
+
+// occupyLate is for a leg that is older than its tenant's first queue.
+func (s *step) occupyLate(l *leg.Leg) {
+	if l.State == leg.Clearing {
+		return
+	}
+	before := len(l.Place.Occupies)
+	if s.occupy(l, l.Party.Tenant, l.Party.Extension); l.Ours {
+		s.occupy(l, l.Party.Tenant, l.Party.Number)
+	}
+	s.NoteIf(len(l.Place.Occupies) > before, leg.LegsChanged)
+}
+
 // wrapUp is for a leg that leaves.
 func (s *step) wrapUp(l *leg.Leg) {
 	if wrap := l.Place.Wrap; wrap != nil {

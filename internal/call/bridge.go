@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -70,7 +71,9 @@ func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
 		return
 	}
 	if why == routing.Completed && !s.Ended {
-		s.hungUp(l)
+		if s.hungUp(l); s.Script.has(l) {
+			why = cmp.Or(s.Script.Ending(), why)
+		}
 	}
 	s.end(why, at)
 }

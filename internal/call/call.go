@@ -57,6 +57,8 @@ type call struct {
 
 	Orders    order.Log `cbor:"81,keyasint,omitempty" level:"2"`
 	Recorders recorders `cbor:"82,keyasint,omitempty" level:"2"`
+	// Reversed says that the first of Pair is the callee, or has taken its place.
+	Reversed bool `cbor:"85,keyasint,omitempty" level:"3"`
 	// Placing is the order that began the call, until its phone answers.
 	Placing *order.Order `cbor:"83,keyasint,omitempty" level:"2"`
 	// Published is what the call's events have said so far.

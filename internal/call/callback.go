@@ -2,12 +2,16 @@ package call
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/queue"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/script"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/records"
 )
 
@@ -25,8 +29,11 @@ func (s *step) callingBack(e CallingBack) {
 		r.Direction = "outbound"
 	}
 	s.Music = tenant.Music
-	s.standIn(routing.Party{Tenant: owner.Name, Number: e.Request.Number, Name: e.Request.Name})
+	s.standIn(e.Request.Party(s.Directory, owner.Name))
 	target := routing.Target{Kind: routing.Queue, Tenant: owner.Name, Name: extension, Number: e.Request.Dialled, Label: e.Request.Label}
+	if holder, _, _ := s.Directory.Number(target.Number); holder != owner.Name {
+		target.Number = ""
+	}
 	s.Recorders.reached(s.Directory, &target)
 	s.startScript(s.StandIn, program{Callback: &e.Callback}, target, &dialler{Hops: transferHops})
 }
@@ -46,16 +53,67 @@ func (s *step) replaceStandIn(winner *leg.Leg) {
 }
 
 // callbackTaken goes on with the agent as the script's caller. Whoever is called back sees the number that it had dialled.
-func (s *step) callbackTaken(agent *leg.Leg) {
+func (s *step) callbackTaken(agent *leg.Leg, listedAs string) {
 	last := s.Script
-	joined := last.Program.Callback.Hint.Ticket.Joined()
-	s.out.Notes = append(s.out.Notes, last.Program.Callback.Answered())
+	callback := last.Program.Callback
+	joined, offering := callback.Hint.Ticket.Joined(), notes.Offering(string(callback.Hint.Ticket))
+	callback.Taken, callback.Owed = true, true
 	s.Record.Queues = append(s.Record.Queues, records.Visit{
 		Tenant: last.Target.Tenant, Queue: last.Target.Name, JoinedAt: joined, WaitMS: s.Now.Sub(joined).Milliseconds(), Outcome: records.CalledBack,
 	})
 	s.replaceStandIn(agent)
+	last.Holds = slices.DeleteFunc(last.Holds, func(name string) bool { return name == offering })
 	s.startScript(agent, last.Program, last.Target, &dialler{Hops: last.Hops})
-	if tenant, _ := s.Directory.Tenant(last.Target.Tenant); s.Record.Direction == "outbound" {
+	s.Script.Holds = []string{offering} // It keeps the ticket from being offered to another agent.
+	switch tenant, _ := s.Directory.Tenant(last.Target.Tenant); {
+	case s.Record.Direction == "outbound":
 		s.Script.Alias = cmp.Or(last.Target.Number, tenant.CallerID)
+		if !agent.IsPhone() || agent.Party.Tenant != tenant.Name { // Its own number is not the tenant's to show.
+			s.Script.Alias = cmp.Or(s.Script.Alias, routing.Anonymous)
+		}
+	case agent.Party.Tenant != tenant.Name:
+		s.Script.Alias = listedAs
+	}
+	if s.View.Level < level.Three { // An heir would not know that the ticket is still there.
+		s.calledBack()
+	}
+}
+
+// owedCallback returns nil unless an agent has taken a call-back whose caller has yet to be reached.
+func (c *call) owedCallback() *queue.Callback {
+	if c.Script == nil || c.Script.Program.Callback == nil || !c.Script.Program.Callback.Owed {
+		return nil
+	}
+	return c.Script.Program.Callback
+}
+
+// calledBack gives up the ticket of such a call-back, if there is one.
+func (s *step) calledBack() {
+	if callback := s.owedCallback(); callback != nil {
+		s.out.Notes = append(s.out.Notes, callback.Made())
+		s.Note(leg.Decided)
+	}
+}
+
+// callbackFailed keeps the ticket unless the refusal is that of the caller's own end.
+func (s *step) callbackFailed(why routing.Failure) {
+	switch callback := s.owedCallback(); {
+	case callback == nil:
+	case why.Cause == routing.Busy.Cause, why.Cause == routing.NoAnswer.Cause, why.Cause == routing.NotFound.Cause:
+		s.calledBack()
+	default:
+		s.out.Notes = append(s.out.Notes, callback.PutOff(s.Now.Add(s.leg(callerLeg).Place.Wrap.For), why.Cause == limitCause))
+		s.Note(leg.Decided)
+	}
+}
+
+// leaveCallback is for a script that ends. The stay belongs in the record of the call that reaches the caller.
+func (p *scripted) leaveCallback(s *step) {
+	switch {
+	case s.owedCallback() == nil:
+	case s.Ended:
+		s.Record.Queues = nil
+	case p.Doing() == script.Dials:
+		s.calledBack()
 	}
 }

@@ -65,23 +65,25 @@ func (s *step) learnCaller(callee, waiting *leg.Leg) {
 }
 
 // learnCallee leaves a leg that another tenant transfers with what it knew.
-func (s *step) learnCallee(waiting, callee *leg.Leg, dialled string) {
-	if tenant := waiting.Party.Tenant; callee.Party.Tenant != tenant && (s.Transfer == nil || s.Transfer.Party.Tenant == tenant) {
+func (s *step) learnCallee(waiting *leg.Leg, calleesTenant, dialled string) {
+	if tenant := waiting.Party.Tenant; calleesTenant != tenant && (s.Transfer == nil || s.Transfer.Party.Tenant == tenant) {
 		waiting.Party.Knows = cmp.Or(dialled, routing.Anonymous)
 	}
 }
 
-// wayOut returns the public number by which the call left the waiting leg's tenant on its way to the winner, if it did.
-func (d *dialler) wayOut(s *step, winner *leg.Leg) string {
-	if !winner.Ours { // It picks up what rings a colleague.
-		winner = s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Party.Tenant == winner.Party.Tenant })
+// learnWayOut gives the waiting leg the public number by which the call left its tenant on the way to a branch, if it did.
+func (d *dialler) learnWayOut(s *step, branch int) {
+	waiting := s.leg(d.For)
+	goesOn := s.Script != nil || s.Transfer != nil && s.Transfer.Consultation != ""
+	if goesOn && d.Branches[0].Target.Tenant != waiting.Party.Tenant {
+		return // It had left before this hunt, which may begin at a number that it never dialled.
 	}
-	for _, b := range slices.Backward(d.Path(winner.Place.Branch)) {
-		if b.Target.Tenant != s.leg(d.For).Party.Tenant {
-			return b.Target.Number
+	for _, b := range slices.Backward(d.Path(branch)) {
+		if b.Target.Tenant != waiting.Party.Tenant {
+			s.learnCallee(waiting, d.Branches[branch].Target.Tenant, b.Target.Number)
+			return
 		}
 	}
-	return ""
 }
 
 // introduce tells the phones of a transfer that is being made whom they now talk to. A blind one's target knows from its INVITE.

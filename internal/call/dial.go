@@ -78,6 +78,7 @@ func (d *dialler) settle(s *step) {
 		case s.Transfer != nil:
 			transfers{s}.failed(failure)
 		case s.Script != nil:
+			s.callbackFailed(failure)
 			s.failScript(failure)
 		default:
 			s.end(failure, s.Now)
@@ -91,6 +92,9 @@ func (d *dialler) answerBy(s *step, branch int) bool {
 	switch {
 	case !s.mayRunScripts(), s.offering(), s.Transfer == nil && b.Reason == deflection && isForItsDialler(b.Target):
 		b.Fail(routing.NotFound, false)
+		return true
+	case s.circlesBack(b.Target):
+		b.Fail(routing.Busy, false)
 		return true
 	case transfers{s}.inDoubt(s.Now):
 		return false
@@ -110,10 +114,19 @@ func (d *dialler) answerBy(s *step, branch int) bool {
 			target.Number, target.Label = earlier.Target.Number, earlier.Target.Label
 		}
 	}
+	d.arrive(s, branch)
 	s.endHunt(false)
 	s.startScript(waiting, s.programFor(target, waiting.Party), target, d)
 	s.settleScript()
 	return true
+}
+
+// arrive notes the way by which the call has come to the branch that takes it. The others leave no trace.
+func (d *dialler) arrive(s *step, branch int) {
+	d.learnWayOut(s, branch)
+	for _, b := range d.Path(branch) {
+		s.Recorders.reached(s.Directory, &b.Target)
+	}
 }
 
 // isForItsDialler reports whether a target does something on behalf of the phone that calls it. No callee can ask for that.
@@ -215,7 +228,7 @@ func (d *dialler) prepareInvites(s *step) {
 		if d.branchOf(l).Target.Emergency {
 			out.Location = d.Location.at(l, "").Document
 		}
-		out.Recordable = !d.branchOf(l).Target.Emergency && s.Recorders.mayRecord(s.Directory, waiting, l)
+		out.Recordable = !d.branchOf(l).Target.Emergency && s.Recorders.ahead(s.Directory, d).mayRecord(s.Directory, waiting, l)
 		out.Prepare(s.On(l), waiting)
 		d.Gathered()
 	}
@@ -298,6 +311,9 @@ func (c *call) hearsEarlyMedia() bool {
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
 	s.Begun = true
+	if p.Status == sipgo.StatusRinging || p.EarlyMedia {
+		s.calledBack()
+	}
 	d.rang = d.rang || p.Status == sipgo.StatusRinging
 	// The 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
 	switch s.NoteIf(p.Reliable, leg.Agreed); {
@@ -370,6 +386,7 @@ func (d *dialler) won(s *step, winner *leg.Leg) {
 
 // close ends the hunt at the leg that has taken the call.
 func (d *dialler) close(s *step, winner *leg.Leg) {
+	d.arrive(s, winner.Place.Branch)
 	switch {
 	case s.offering():
 		d.closeOffer(s, winner)
@@ -382,7 +399,6 @@ func (d *dialler) close(s *step, winner *leg.Leg) {
 
 // connect puts the waiting leg through to the winner.
 func (d *dialler) connect(s *step, winner *leg.Leg) {
-	s.learnCallee(s.leg(d.For), winner, d.wayOut(s, winner))
 	s.learnCaller(winner, s.leg(d.For))
 	s.endHunt(true)
 	winner.Place.Branch = 0
@@ -419,6 +435,7 @@ func (s huntLegs) world() hunt.World { return hunt.World{Now: s.Now, Directory: 
 func (s huntLegs) add(branch int, party routing.Party, way path.Path) *leg.Leg {
 	l := s.addLeg(leg.Preparing, party, way)
 	l.Place.Branch, l.Ours, l.CallID = branch, true, s.NewCallID()
+	s.occupyHosted(l)
 	if s.occupy(l, party.Tenant, party.Number); s.offering() {
 		s.occupy(l, s.Script.Target.Tenant, s.Hunt.agentOf(l))
 	}
@@ -511,7 +528,6 @@ func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
 }
 
 func (s huntLegs) Reached(target *routing.Target) {
-	s.Recorders.reached(s.Directory, target)
 	caller := s.Hunt.caller(s.step)
 	if target.Number != "" && target.Tenant != "" && target.Tenant != s.Record.Tenant {
 		s.Record.Reach(reached(s.Directory, caller, *target, s.Now))

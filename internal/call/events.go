@@ -62,6 +62,15 @@ func (fs *facts) has(is condition, tenant, party string) bool {
 	return slices.ContainsFunc(*fs, func(f fact) bool { return f.Is == is && f.Tenant == tenant && f.Party == party })
 }
 
+// take moves a fact from another call's, so that it neither ends there nor begins again here.
+func (fs *facts) take(from *facts, is condition, tenant, party string) {
+	*from = slices.DeleteFunc(*from, func(f fact) bool {
+		moves := f.Is == is && f.Tenant == tenant && f.Party == party
+		fs.addIf(moves, f)
+		return moves
+	})
+}
+
 // implies reports whether the end of a fact goes without saying, or would mislead, given those that hold now.
 func (fs *facts) implies(ended fact) bool {
 	switch ended.Is {
@@ -103,8 +112,9 @@ func (s *step) addFacts(now *facts, tenant string) {
 	present := func(l *leg.Leg) bool {
 		return l.Party.Tenant == tenant && (l.State == leg.Up || l.State == leg.Ringing)
 	}
-	scripted := s.Script != nil && s.Script.Target.Tenant == tenant
-	if tenant != s.Record.Tenant && !scripted && s.findLeg(present) == nil {
+	scripted := s.answersFor(tenant)
+	ringsOn := s.Hunt != nil && s.Hunt.Tries(tenant) && s.Published.has(live, tenant, "")
+	if tenant != s.Record.Tenant && !scripted && !ringsOn && s.findLeg(present) == nil {
 		return
 	}
 	now.addIf(true, fact{Is: live, Tenant: tenant})
@@ -146,29 +156,29 @@ func (s *step) publish() {
 	if len(s.View.Followed) == 0 || !s.Admitted && s.Saving() != leg.SaveFirst {
 		return
 	}
-	var txn notes.Txn
+	var txns []notes.Txn
 	now := s.facts()
 	if !s.Ended || !s.Admitted { // A call that is refused at once begins and ends in one save.
-		s.tellOf(&txn, now)
+		s.tellOf(&txns, now)
 	}
 	if s.Ended {
-		s.tellOf(&txn, nil)
+		s.tellOf(&txns, nil)
 	}
-	if txn.Put != nil {
-		s.out.Notes = append(s.out.Notes, txn)
+	if txns != nil {
+		s.out.Notes = append(s.out.Notes, txns...)
 		s.Note(leg.Decided)
 	}
 }
 
-func (s *step) tellOf(txn *notes.Txn, now facts) {
+func (s *step) tellOf(txns *[]notes.Txn, now facts) {
 	for _, f := range slices.Backward(s.Published) {
 		if !slices.Contains(now, f) && !now.implies(f) {
-			s.addEvent(txn, f, told[f.Is][1], s.causeOfEnd(f))
+			s.addEvent(txns, f, told[f.Is][1], s.causeOfEnd(f))
 		}
 	}
 	for _, f := range now {
 		if !slices.Contains(s.Published, f) {
-			s.addEvent(txn, f, told[f.Is][0], "")
+			s.addEvent(txns, f, told[f.Is][0], "")
 		}
 	}
 	s.Published = now
@@ -192,13 +202,18 @@ func (s *step) causeOfEnd(f fact) string {
 	return ""
 }
 
-func (s *step) addEvent(txn *notes.Txn, f fact, what events.Type, cause string) {
+func (s *step) addEvent(txns *[]notes.Txn, f fact, what events.Type, cause string) {
 	seen := s.Record.For(f.Tenant)
 	event := events.Event{
 		Type: what, At: s.Now, Tenant: f.Tenant, Call: seen.ID, From: seen.From, FromName: seen.FromName, To: seen.To, Direction: seen.Direction,
 		Party: f.Party, Queue: f.Queue, Cause: cause, WrapUpMS: f.WrapUpMS,
 	}
+	var txn notes.Txn
+	if f.Is == recorded { // The ledger may refuse the draft in this very write.
+		txn.If = s.Recorders.of(f.Tenant).Draft.Update().If
+	}
 	for _, log := range s.logsOf(f.Tenant) {
 		txn.Put = append(txn.Put, event.In(log))
 	}
+	*txns = append(*txns, txn)
 }

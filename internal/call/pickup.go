@@ -156,7 +156,12 @@ func (p *pickup) mayTake(ringing *call, picker *leg.Leg) bool {
 	if ringing.Hunt == nil || ringing.Placing != nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.legsSoFar() >= maxLegs {
 		return false
 	}
-	return slices.ContainsFunc(ringing.Legs, func(l *leg.Leg) bool {
+	return p.rung(ringing) != nil
+}
+
+// rung returns the leg in whose place the picker would answer, or nil.
+func (p *pickup) rung(ringing *call) *leg.Leg {
+	return ringing.findLeg(func(l *leg.Leg) bool {
 		if !l.Calling() || !l.IsPhone() || l.Party.Tenant != p.Wanted.Tenant {
 			return false
 		}
@@ -197,6 +202,8 @@ func (p *pickup) join(own, ringing *step) {
 	if p.Parked {
 		ringing.unpark(waiting, picker)
 	} else {
+		picker.Place.Branch = p.rung(ringing.call).Place.Branch
+		ringing.occupyHosted(picker)
 		ringing.Hunt.close(ringing, picker)
 	}
 	if picker.In.Unanswered() {

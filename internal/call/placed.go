@@ -23,7 +23,7 @@ func (Placed) isEvent() {}
 // MayBeOrdered reports whether an order may lead to what a tenant's phone would dial. Codes and emergency calls need a person at that phone.
 func MayBeOrdered(dir directory.Directory, tenant, dialled string) bool {
 	meant := routing.Read(dir, tenant, dialled)
-	return meant.Target.Kind != routing.Refusal && !meant.Target.Emergency && !meant.PicksUp && meant.Code.Kind == routing.NoCode
+	return meant.Target.Kind != routing.Refusal && !meant.PicksUp && meant.Code.Kind == routing.NoCode && !routing.MayReachEmergency(dir, meant.Target)
 }
 
 func (s *step) placed(o order.Order) {
@@ -33,6 +33,15 @@ func (s *step) placed(o order.Order) {
 	s.Music, s.Placing = tenant.Music, &o
 	s.standIn(routing.Party{Tenant: o.Tenant, Number: s.Record.To})
 	s.startHunt(s.StandIn, routing.Devices(o.Tenant, o.Party), transferHops, nil)
+	s.Hunt.Confine() // The stand-in shows whatever number the order names, and has no audio for a script.
+	s.Orders.Add(o)
+}
+
+// settlePlacing ends a call that a build of level 2 has left at a script with nobody in it.
+func (s *step) settlePlacing() {
+	if s.Placing != nil && s.Script != nil {
+		s.end(routing.NoAnswer, s.Now)
+	}
 }
 
 // notePlaced goes with the call's first save.
@@ -45,6 +54,9 @@ func (s *step) notePlaced() {
 // placerAnswered dials for the phone.
 func (s *step) placerAnswered(phone *leg.Leg) {
 	meant := routing.Read(s.Directory, s.Placing.Tenant, s.Placing.To)
+	if routing.MayReachEmergency(s.Directory, meant.Target) { // The provisioning has changed while the phone rang.
+		meant.Target = routing.Refuse(routing.Barred)
+	}
 	s.replaceStandIn(phone)
 	s.Placing, phone.Party.Withheld = nil, meant.Withheld
 	s.startHunt(phone, meant.Target, transferHops, nil)

@@ -167,16 +167,17 @@ func newBooks() books {
 func (b *books) commit(id ident.CallID, txn *notes.Txn) {
 	if txn != nil && b.last[id].Number != txn.Number {
 		b.last[id] = call.Committed{Number: txn.Number, Result: b.transact(txn)}
+		if !b.last[id].Result.Done {
+			return
+		}
 		b.hold(id, txn)
 		for _, name := range txn.Taken() {
-			if b.last[id].Result.Done {
-				b.notes[notes.HoldKey(name)] = []byte(id)
-			}
+			b.notes[notes.HoldKey(name)] = []byte(id)
 		}
 	}
 }
 
-// hold is for a transaction without conditions.
+// hold is for a transaction whose conditions are met.
 func (b *books) hold(id ident.CallID, txn *notes.Txn) {
 	maps.DeleteFunc(b.notes, func(key string, value []byte) bool {
 		name, holder := notes.Note{Key: key, Value: value}.Holder()

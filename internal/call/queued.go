@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"stayline/internal/call/leg"
@@ -9,6 +10,7 @@ import (
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
 	"stayline/internal/ledger/notes"
+	"stayline/internal/records"
 )
 
 // What a call does for the programs of package queue.
@@ -99,7 +101,7 @@ func (d *dialler) agentOf(l *leg.Leg) string {
 // agentAnswered counts the answer to an offer, and returns the agent. It comes before the hunt and the script end.
 func (s *step) agentAnswered(winner *leg.Leg) (agent string) {
 	p := s.Script
-	if agent = winner.Party.Extension; winner.Ours { // Otherwise it has picked the offer up.
+	if agent = winner.Party.Extension; winner.Ours || winner.Party.Tenant != p.Target.Tenant { // Otherwise a colleague has picked the offer up.
 		agent = s.Hunt.agentOf(winner)
 	}
 	q, _ := s.Directory.Queue(p.Target.Tenant, p.Target.Name)
@@ -119,6 +121,7 @@ func (s *step) noteAgent(agent string, l *leg.Leg) {
 // leaveQueue is for a script that ends. An agent may have been kept for its caller.
 func (p *scripted) leaveQueue(s *step) {
 	s.share(p.Target.Tenant, p.Since, s.Now)
+	p.leaveCallback(s)
 	if visit, joined := p.Program.Caller.Visit(p.Target.Tenant, s.Now); joined {
 		s.Record.Queues = append(s.Record.Queues, visit)
 		s.dispatch(notes.TenantOf(s.Directory, p.Target.Tenant), "")
@@ -129,9 +132,49 @@ func (p *scripted) leaveQueue(s *step) {
 func (d *dialler) closeOffer(s *step, winner *leg.Leg) {
 	agent := s.agentAnswered(winner)
 	if s.Script.Program.Callback != nil {
-		s.callbackTaken(winner)
+		s.callbackTaken(winner, agent)
 	} else {
 		d.connect(s, winner)
 	}
 	s.noteAgent(agent, winner)
+}
+
+// takePlace gives a transferee the place in a queue that its transferor has in the other call, and reports whether there is one.
+func (s *step) takePlace(other *step) bool {
+	from := other.Script
+	heir := from.Program.Caller.HandOver()
+	if heir != nil {
+		s.startScript(s.leg(s.Transfer.For), program{Caller: heir}, from.Target, &dialler{Hops: transferHops})
+		s.Published.take(&other.Published, queued, from.Target.Tenant, "")
+	}
+	return heir != nil
+}
+
+// takeStay is for a leg that comes from the other call. If it is an agent's, the stay that it answered comes with it.
+func (s *step) takeStay(other *step, l *leg.Leg) {
+	other.Record.Queues = slices.DeleteFunc(other.Record.Queues, func(v records.Visit) bool {
+		moves := v.SIPCallID == cmp.Or(l.Replacement.FirstCallID, l.CallID)
+		if moves {
+			s.Record.Queues = append(s.Record.Queues, v)
+			s.Published.take(&other.Published, serving, v.Tenant, v.Agent)
+		}
+		return moves
+	})
+}
+
+// circlesBack reports whether a target is a queue that has just turned the caller away, as have all since.
+func (s *step) circlesBack(target routing.Target) bool {
+	if target.Kind != routing.Queue || s.Script == nil || !s.Script.Program.Caller.TurnedAway() {
+		return false
+	}
+	visits := s.Record.Queues
+	for _, v := range slices.Backward(visits[max(0, len(visits)-max(0, s.Script.Unasked-1)):]) {
+		if v.Outcome != records.Overflowed || v.WaitMS >= time.Second.Milliseconds() {
+			break
+		}
+		if v.Tenant == target.Tenant && v.Queue == target.Name {
+			return true
+		}
+	}
+	return target.Same(s.Script.Target)
 }

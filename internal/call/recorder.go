@@ -97,7 +97,7 @@ func (r *recorder) reason(s *step, now talkers) recording.Reason {
 		return recording.Stopped
 	case s.Recorders.paused():
 		return recording.Paused
-	case !some(r.owns) || some(func(l *leg.Leg) bool { return l.Session.Holding }):
+	case !some(r.owns) || s.Transfer != nil && !(transfers{s}).joining() || some(func(l *leg.Leg) bool { return l.Session.Holding }):
 		return recording.Held
 	case r.Excluded:
 		return recording.Excluded
@@ -111,7 +111,7 @@ func (r *recorder) owns(l *leg.Leg) bool { return l != nil && l.Party.Tenant == 
 
 // seat gives each new talker the channel of the one who has left, and reports whether there was any.
 func (r *recorder) seat(s *step, now talkers) bool {
-	if now[0] != 0 && now[0] == r.Sides[1] || now[1] != 0 && now[1] == r.Sides[0] {
+	if now[0] != 0 && now[0] == r.Sides[1] || now[1] != 0 && now[1] == r.Sides[0] || r.Sides == (talkers{}) && s.Reversed {
 		now[0], now[1] = now[1], now[0]
 	}
 	if now == r.Sides {
@@ -130,7 +130,8 @@ func (r *recorder) seat(s *step, now talkers) bool {
 		}
 	}
 	r.Sides, r.Recoding = now, pairing.Recoding{}
-	if tenant, _ := s.Directory.Tenant(r.Tenant); tells && tenant.AnnounceRecording && !s.Emergency {
+	toldByRoom := s.answersFor(r.Tenant) && s.Script.Prompt.Sounds == spoken.CallIsRecorded
+	if tenant, _ := s.Directory.Tenant(r.Tenant); tells && !toldByRoom && tenant.AnnounceRecording && !s.Emergency {
 		number := uint32(firstNotice)
 		for _, other := range s.Recorders {
 			number = max(number, other.Notice.Number+1)

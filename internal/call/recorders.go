@@ -34,16 +34,36 @@ func (rs *recorders) add(tenant string) *recorder {
 	return rs.of(tenant)
 }
 
-// reached notes the settings of a number or a queue on the call's way.
+// reached notes the setting of a target through which the call has come.
 func (rs *recorders) reached(dir directory.Directory, target *routing.Target) {
+	rs.ask(target.Tenant, settingAt(dir, target))
+}
+
+// settingAt returns that of a target's number and queue.
+func settingAt(dir directory.Directory, target *routing.Target) (setting directory.Recording) {
 	if target.Number != "" {
-		number, _ := dir.NumberRow(target.Number)
-		rs.ask(number.Tenant, number.Record)
+		if number, _ := dir.NumberRow(target.Number); number.Tenant == target.Tenant {
+			setting = number.Record
+		}
 	}
 	if target.IsScripted() {
 		queue, _ := dir.Queue(target.Tenant, target.Name)
-		rs.ask(target.Tenant, queue.Record)
+		setting = setting.With(queue.Record)
 	}
+	return setting
+}
+
+// ahead returns a copy with the settings of the targets that a hunt, which may be nil, is still trying.
+func (rs *recorders) ahead(dir directory.Directory, d *dialler) *recorders {
+	var all recorders
+	if all.absorb(*rs); d != nil {
+		for _, b := range d.Branches {
+			if !b.Closed {
+				all.reached(dir, &b.Target)
+			}
+		}
+	}
+	return &all
 }
 
 func (rs *recorders) ask(tenant string, setting directory.Recording) {
@@ -56,9 +76,9 @@ func (rs *recorders) ask(tenant string, setting directory.Recording) {
 // absorb takes over the settings, the orders to record and the pauses of a call whose legs a transfer brings into this one.
 func (rs *recorders) absorb(other recorders) {
 	for _, r := range other {
-		if rs.ask(r.Tenant, r.Asked); r.Paused || r.Demanded {
+		if rs.ask(r.Tenant, r.Asked); r.Paused || r.Demanded || r.Always {
 			own := rs.add(r.Tenant)
-			own.Paused, own.Demanded = own.Paused || r.Paused, own.Demanded || r.Demanded
+			own.Paused, own.Demanded, own.Always = own.Paused || r.Paused, own.Demanded || r.Demanded, own.Always || r.Always
 		}
 	}
 }
@@ -117,8 +137,22 @@ func (rs *recorders) settle(s *step) {
 		s.judged = now
 		rs.judge(s, s.leg(now[0]), s.leg(now[1]))
 	}
+	rs.judgeSupervisor(s)
 	for i, r := range *rs {
 		r.settle(s, now, i)
+	}
+}
+
+// judgeSupervisor is for a call that is never recorded itself, but can be heard in one that is.
+func (rs *recorders) judgeSupervisor(s *step) {
+	if s.Script == nil || s.Script.Program.Supervisor == nil {
+		return
+	}
+	tenant := s.Script.Target.Tenant
+	excluded := rs.setting(s.Directory, tenant, s.leg(s.Script.For)) == directory.RecordNever
+	if r := rs.of(tenant); excluded != (r != nil && r.Excluded) {
+		rs.add(tenant).Excluded = excluded
+		s.NoteIf(s.Admitted, leg.Decided)
 	}
 }
 
@@ -140,17 +174,21 @@ func (c *call) endsOf(tenant string) []*leg.Leg {
 	return slices.DeleteFunc(slices.Clone(c.Legs), func(l *leg.Leg) bool { return l.State == leg.Clearing || l.Party.Tenant != tenant })
 }
 
+func (c *call) takesPart(tenant string) bool {
+	return c.answersFor(tenant) || len(c.endsOf(tenant)) > 0
+}
+
 // inForce returns the setting by which a tenant's orders are judged.
 func (rs *recorders) inForce(s *step, tenant string) directory.Recording {
 	if r := rs.of(tenant); r != nil && r.Always {
 		return directory.RecordAlways
 	}
-	return rs.setting(s.Directory, tenant, s.endsOf(tenant)...)
+	return rs.ahead(s.Directory, s.Hunt).setting(s.Directory, tenant, s.endsOf(tenant)...)
 }
 
 func (rs *recorders) obey(s *step, tenant string, action order.Action) order.Refusal {
 	switch setting := rs.inForce(s, tenant); {
-	case len(s.endsOf(tenant)) == 0:
+	case !s.takesPart(tenant):
 		return order.NoPart
 	case action == order.StartRecording && !allowsRecording(setting):
 		return order.NotRecordable
@@ -162,7 +200,7 @@ func (rs *recorders) obey(s *step, tenant string, action order.Action) order.Ref
 		rs.add(tenant).Paused = true
 	default:
 		for _, r := range *rs { // A tenant that has left can no longer end its own pause.
-			r.Paused = r.Paused && r.Tenant != tenant && len(s.endsOf(r.Tenant)) > 0
+			r.Paused = r.Paused && r.Tenant != tenant && s.takesPart(r.Tenant)
 		}
 	}
 	s.judged = talkers{}
@@ -187,7 +225,7 @@ func (rs *recorders) paused() bool {
 	return slices.ContainsFunc(*rs, func(r *recorder) bool { return r.Paused })
 }
 
-// forbid reports whether the other parties in a tenant's room must not record what this one says.
+// forbid reports whether the other parties in a tenant's room or supervised call must not record what this one says.
 func (rs *recorders) forbid(tenant string) bool {
 	r := rs.of(tenant)
 	return rs.paused() || r != nil && r.Excluded

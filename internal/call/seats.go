@@ -13,7 +13,7 @@ import (
 func (c *call) seat(l *leg.Leg, spec *media.Spec) {
 	if c.Script.has(l) && l.State == leg.Up {
 		spec.Mix = cmp.Or(c.Script.Program.Party.Mix(), c.Script.Program.Supervisor.Mix())
-		if c.Script.party().Mix().Speaks != 0 && c.Recorders.forbid(c.Script.Target.Tenant) {
+		if spec.Mix.Speaks&media.Floor != 0 && c.Recorders.forbid(c.Script.Target.Tenant) {
 			spec.Mix.Speaks |= media.Unrecorded
 		}
 	}

@@ -77,6 +77,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 		}); l != nil {
 			l.Audio.Report(s.On(l), e.Report)
 			s.Script.reported(s, l, &e.Report)
+			s.occupyLate(l)
 		} else if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Left(e.Anchor) }); l != nil {
 			l.Audio.ReportOfFormer(s.On(l), e.Report)
 		}
@@ -167,6 +168,7 @@ func (s *step) settle() Effects {
 	}
 	s.eachLeg(leg.Side.Tick)
 	transfers{s}.tick()
+	s.settlePlacing()
 	s.settleScript()
 	s.Pickup.settle(s)
 	s.Verifying.settle(s)

@@ -225,6 +225,7 @@ func (s transfers) cutShort() time.Time {
 // made releases the transferor, once the transferee has its new peer. That is nil if the cluster itself answers.
 func (s transfers) made(target *leg.Leg) {
 	s.keepUnmade()
+	s.Reversed = s.Reversed != (s.Pair[1] == s.Transfer.For) // The next pair begins with the transferee.
 	if s.Transfer.Stage() != transfer.Recalling {
 		s.Record.Transfers = append(s.Record.Transfers, s.Transfer.Record(s.Now))
 		s.introduce(s.leg(s.Transfer.For), target)
@@ -302,6 +303,7 @@ func (s transfers) join(o transfers) {
 		if moves {
 			o.shareLeg(l, s.Now)
 			l.Place.JoinedAt = s.Now
+			s.takeStay(o.step, l)
 			s.takeLeg(l)
 		}
 		return moves
@@ -309,6 +311,7 @@ func (s transfers) join(o transfers) {
 	switch {
 	case o.Hunt != nil:
 		t.Joined(o.Record.ID, known.To)
+		s.learnCallee(s.leg(t.For), o.Hunt.Branches[0].Target.Tenant, o.knownTo(replaced.Party))
 		s.Hunt = o.Hunt
 		s.Hunt.For, s.Hunt.Location = t.For, location{}
 		s.Hunt.dropSignatures()
@@ -316,13 +319,16 @@ func (s transfers) join(o transfers) {
 	case o.Script != nil:
 		target, _ := o.Script.forTransferee()
 		t.Joined(o.Record.ID, known.To)
-		s.startHunt(s.leg(t.For), target, transferHops, nil)
+		s.learnCallee(s.leg(t.For), target.Tenant, o.knownTo(replaced.Party))
+		if !s.takePlace(o.step) {
+			s.startHunt(s.leg(t.For), target, transferHops, nil)
+		}
 	default:
 		if target.Party.Tenant == t.Party.Tenant { // Of another tenant's party, the transferor has only the number.
 			known.To = target.Party.String()
 		}
 		t.Joined(o.Record.ID, known.To)
-		s.learnCallee(s.leg(t.For), target, o.knownTo(replaced.Party))
+		s.learnCallee(s.leg(t.For), target.Party.Tenant, o.knownTo(replaced.Party))
 		s.learnCaller(target, s.leg(t.For))
 		s.made(target)
 		s.connect(s.leg(t.For), target)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"net/url"
 	"slices"
 	"sort"
@@ -10,7 +11,8 @@ import (
 	"stayline/internal/ledger/notes"
 )
 
-// The queries about queues. The cost of none grows with the length of a line, but for the depth of the notes' tree.
+// The queries about queues. The cost of none grows with the length of a line, but for the depth of the notes' tree and
+// the call-backs that are put off.
 
 // PhonePath returns the Path of an extension.
 func PhonePath(tenant, extension string) string {
@@ -138,7 +140,7 @@ func (a *Agent) code(c *coder) {
 // Line is the front of one.
 type Line struct {
 	Queue string
-	// Next has the notes of the first tickets that are not being offered. More says that others follow.
+	// Next has the notes of the first tickets that are neither being offered nor put off. More says that others follow.
 	Next []notes.Note
 	More bool
 }
@@ -158,7 +160,7 @@ func (q *Survey) answer(s *State) (found Surveyed) {
 		}
 	}
 	s.skim(q.Tenant.Lines(), func(_ notes.Tenant, queue string) string {
-		found.Lines = append(found.Lines, s.front(q.Tenant, queue, min(q.Depth, len(found.Agents)+1)))
+		found.Lines = append(found.Lines, s.front(q.Tenant, queue, min(q.Depth, len(found.Agents)+1), q.Now))
 		return q.Tenant.Line(queue)
 	})
 	return found
@@ -176,13 +178,16 @@ func (q *Survey) look(s *State, a Agent, phone bool, found *Surveyed) {
 	}
 }
 
-func (s *State) front(t notes.Tenant, queue string, depth int) Line {
+func (s *State) front(t notes.Tenant, queue string, depth int, now int64) Line {
 	line, prefix := Line{Queue: queue}, notes.HoldKey(t.Line(queue))
+	putOff := func(name string) bool { return notes.ReadRest(s.note(notes.PutOffKey(name))).Until > now }
+	allPutOff := putOff(t.Line(queue))
 	s.notes.Ascend(prefix, func(key string, value []byte) bool {
 		note := notes.Note{Key: key, Value: value}
 		switch ticket, _ := note.Holder(); {
 		case !strings.HasPrefix(key, prefix):
 			return false
+		case bytes.HasPrefix(value, []byte(notes.RequestMark)) && (allPutOff || putOff(ticket)):
 		case len(line.Next) == depth:
 			line.More = true
 		case s.note(notes.HoldKey(notes.Offering(ticket))) == nil:

@@ -1,11 +1,13 @@
 # While `recording_mb` is full, the stream says `recording.started` for each unrecorded call, and again every 10 s
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the contact centre and had written none of it.
 
-**How it showed:** That call has no recording, and three `recording.started` and three `recording.stopped`.
+**How it showed.** That call has no recording, and three `recording.started` and three `recording.stopped`.
 
-**Cause, as read in the code:** internal/call/events.go addFacts takes a draft for begun before the ledger has accepted it, and internal/call/recorder.go store clears RetryAt at each try.
+**Cause.** internal/call/events.go addFacts takes a draft for begun before the ledger has accepted it, and internal/call/recorder.go store clears RetryAt at each try.
 
-**Test.** [The script](../../test/repro/centre-event-says-unrecorded-call-is-recorded) has the steps, and is expected to fail.
+**Fix.** Each event is a transaction of its own within the save, and `recording.started` and `recording.stopped` apply only if the ledger has the draft. So no heir needs to know of a refusal.
+
+**Test.** `TestOnlyARecordingThatTheLedgerTakesHasEvents`. [The script](../../test/repro/centre-event-says-unrecorded-call-is-recorded) has the steps.

@@ -1,11 +1,15 @@
 # A tenant's token can ring anybody with any caller ID, such as another tenant's number
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the contact centre and had written none of it.
 
-**How it showed:** The one that is rung sees bank's number, though nobody at bank has called. The third tenant's record says so too.
+**How it showed.** The one that is rung sees bank's number, though nobody at bank has called. The third tenant's record says so too.
 
-**Cause, as read in the code:** internal/call/placed.go placed gives the stand-in `to` as its number, for the tenant's own phone, and the hunt follows that phone's forwards out of the tenant.
+**Cause.** internal/call/placed.go placed gives the stand-in `to` as its number, for the tenant's own phone, and the hunt follows that phone's forwards out of the tenant.
 
-**Test.** [The script](../../test/repro/centre-placed-call-forges-caller-id) has the steps, and is expected to fail.
+**Fix.** The first hunt of a placed call rings only the phone's own devices. It follows no forward, mailbox or 302.
+
+**Test.** `TestAPlacedCallRingsOnlyItsPhone`. [The script](../../test/repro/centre-placed-call-forges-caller-id) has the steps.
+
+**Cost.** A phone that is off and forwards to a mobile can no longer place calls through the API.

@@ -1,11 +1,13 @@
 # What a customer says while waiting in a transfer is recorded, if the transferor has not held the call first
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the contact centre and had written none of it.
 
-**How it showed:** All of that speech is in the file, and `gaps` has no `hold`.
+**How it showed.** All of that speech is in the file, and `gaps` has no `hold`.
 
-**Cause, as read in the code:** internal/call/recorder.go recorder.reason knows only Session.Holding, and not a Transfer whose target rings.
+**Cause.** internal/call/recorder.go recorder.reason knows only Session.Holding, and not a Transfer whose target rings.
 
-**Test.** [The script](../../test/repro/centre-wait-in-transfer-is-recorded) has the steps, and is expected to fail.
+**Fix.** A transfer that rings is a `hold` gap, whether or not the transferor holds.
+
+**Test.** `TestTheWaitInATransferIsNotRecorded`. [The script](../../test/repro/centre-wait-in-transfer-is-recorded) has the steps.

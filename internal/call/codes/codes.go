@@ -74,7 +74,7 @@ func (c *Change) setting(w script.World) (s directory.Setting, valid bool) {
 // forwardTo returns a number as a destination, or "" unless the phone could call it and it is somebody else.
 func forwardTo(w script.World, number string) directory.Destination {
 	switch target := routing.Dial(w.Directory, w.Tenant, number); {
-	case target.Kind == routing.Refusal, target.Emergency, target.Kind > routing.Menu && target.Kind != routing.Queue && target.Number == "":
+	case target.Kind == routing.Refusal, routing.MayReachEmergency(w.Directory, target), target.Kind > routing.Menu && target.Kind != routing.Queue && target.Number == "":
 		return ""
 	case target.Tenant == w.Tenant && target.Name == w.Caller.Extension:
 		return ""

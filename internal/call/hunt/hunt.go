@@ -274,6 +274,24 @@ func (t *Tree) LookAgain() {
 // Start gives an empty tree its first target.
 func (t *Tree) Start(w World, target routing.Target) { t.open(w, root, target, "") }
 
+// Confine keeps the call at its first target, as at a group's member: no forward of that is followed.
+func (t *Tree) Confine() { t.Branches[0].Grouped = true }
+
+// Tries reports whether any target of a tenant is still being tried.
+func (t *Tree) Tries(tenant string) bool {
+	return slices.ContainsFunc(t.Branches, func(b *Branch) bool { return !b.Closed && b.Target.Tenant == tenant })
+}
+
+// Dismiss fails those targets, with all that they have led to or would.
+func (t *Tree) Dismiss(w World, tenant string, why routing.Failure) {
+	for i, b := range t.Branches {
+		if !b.Closed && b.Target.Tenant == tenant {
+			t.abandon(w, i)
+			b.FellBack, b.Failure = true, why
+		}
+	}
+}
+
 func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	path, target := t.Path(parent), target.At(w.Now)
 	member := parent != root && path[0].Target.Kind == routing.Group && reason == ""

@@ -83,8 +83,7 @@ func choose(w script.World, menu directory.Menu, keys string) (to directory.Dest
 	if to, isKey := menu.Keys[keys]; isKey {
 		return to, ""
 	}
-	// Only an extension: an outside caller must reach no number, emergency service or code at the tenant's cost.
-	if named, exists := w.Directory.Named(w.Tenant, keys); menu.DialExtensions && exists && named.Kind != directory.KindParking {
+	if menu.DialExtensions && mayBeEntered(w, keys) {
 		return directory.Destination(keys), ""
 	}
 	if len(keys) > 1 && !w.Directory.Continues(w.Tenant, keys[:2]) {
@@ -93,4 +92,11 @@ func choose(w script.World, menu directory.Menu, keys string) (to directory.Dest
 		}
 	}
 	return "", ""
+}
+
+// mayBeEntered reports whether keys are an extension that any outside caller may reach.
+func mayBeEntered(w script.World, keys string) bool {
+	named, exists := w.Directory.Named(w.Tenant, keys)
+	return exists && (named.Kind == directory.KindPhone || named.Kind == directory.KindGroup || named.Kind == directory.KindMenu) &&
+		!routing.MayReachEmergency(w.Directory, routing.Follow(w.Directory, w.Tenant, directory.Destination(keys)))
 }

@@ -17,6 +17,12 @@ const (
 	Transfer Action = "transfer"
 )
 
+// The orders that end something, from level 3 on. HangUp ends its tenant's part in a call, and End the whole call.
+const (
+	HangUp Action = "hang_up"
+	End    Action = "end"
+)
+
 // The refusals of a Transfer.
 const (
 	NoTransferor    Refusal = "`party` must be one of the tenant's phones that is talking in the call"

@@ -3,8 +3,10 @@ package queue
 import (
 	"bytes"
 	"strings"
+	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
 	"stayline/internal/ledger/notes"
@@ -21,14 +23,19 @@ type Request struct {
 	// Dialled and Label are the Caller's.
 	Dialled string `cbor:"3,keyasint,omitempty" level:"2"`
 	Label   string `cbor:"4,keyasint,omitempty" level:"2"`
+	// Withheld says that a colleague had hidden itself from outsiders for its call.
+	Withheld bool `cbor:"5,keyasint,omitempty" level:"3"`
 }
 
-// requestMark begins no call's id.
-const requestMark = "!"
+const (
+	// A call-back that could not be made is put off for retryAfter, or for one part in retryShare of its wait if that is longer.
+	retryAfter = 10 * time.Second
+	retryShare = 4
+)
 
 // ReadRequest reads a ticket's note, unless a call holds that.
 func ReadRequest(note notes.Note) (request Request, is bool) {
-	if value, is := bytes.CutPrefix(note.Value, []byte(requestMark)); is {
+	if value, is := bytes.CutPrefix(note.Value, []byte(notes.RequestMark)); is {
 		request, _ = codec.Decode[Request](value) // Only replace writes it.
 		return request, true
 	}
@@ -37,29 +44,46 @@ func ReadRequest(note notes.Note) (request Request, is bool) {
 
 // request reports false unless the caller is a colleague, or shows a whole number that the tenant's phones may dial.
 func (c *Caller) request(w script.World) (Request, bool) {
-	r := Request{w.Shown.Visible(), w.Shown.Name, c.Dialled, c.Label}
-	target := routing.Dial(w.Directory, w.Tenant, r.Number)
+	r := Request{w.Shown.Visible(), w.Shown.Name, c.Dialled, c.Label, w.View.Level >= level.Three && (w.Caller.Withheld || w.Caller.Nameless)}
 	colleague := w.Caller.Tenant == w.Tenant && w.Caller.Extension == r.Number
-	return r, (colleague || strings.HasPrefix(r.Number, "+")) && target.Kind != routing.Refusal && !target.Emergency && !target.IsScripted()
+	return r, (colleague || strings.HasPrefix(r.Number, "+")) && r.mayBeDialled(w)
+}
+
+func (r Request) mayBeDialled(w script.World) bool {
+	target := routing.Dial(w.Directory, w.Tenant, r.Number)
+	return target.Kind != routing.Refusal && !target.IsScripted() && !routing.MayReachEmergency(w.Directory, target)
+}
+
+// Party returns the caller, as it is to be presented to agents.
+func (r Request) Party(dir directory.Directory, tenant string) routing.Party {
+	if _, isPhone := dir.Phone(tenant, r.Number); isPhone || !strings.HasPrefix(r.Number, "+") {
+		return routing.Party{Tenant: tenant, Extension: r.Number, Withheld: r.Withheld}
+	}
+	return routing.Party{Tenant: tenant, Number: r.Number, Name: r.Name}
 }
 
 func (r Request) replace(t Ticket) notes.Txn {
-	note := notes.Note{Key: notes.HoldKey(string(t)), Value: append([]byte(requestMark), codec.Encode(r)...)}
+	note := notes.Note{Key: notes.HoldKey(string(t)), Value: append([]byte(notes.RequestMark), codec.Encode(r)...)}
 	return notes.Txn{Release: []string{string(t)}, Put: []notes.Note{note}}
 }
 
 // Drop takes a Request out of its line, so that it counts as abandoned.
 func Drop(t Ticket) notes.Txn {
-	return notes.Txn{If: []notes.Condition{notes.Absent(notes.HoldKey(notes.Offering(string(t))))}, Put: []notes.Note{{Key: notes.HoldKey(string(t))}}}
+	return notes.Txn{
+		If:  []notes.Condition{notes.Absent(notes.HoldKey(notes.Offering(string(t))))},
+		Put: []notes.Note{{Key: notes.HoldKey(string(t))}, {Key: notes.PutOffKey(string(t))}, {Key: notes.PutOffKey(t.line())}},
+	}
 }
 
 // Callback is a call that makes one offer of a Request. If an agent answers, it puts that through to the caller. If the call
-// ends before, however it does, the ticket is still in its place.
+// ends before it has reached the caller, however it does, the ticket is still in its place.
 type Callback struct {
 	Hint    Hint    `cbor:"1,keyasint"`
 	Request Request `cbor:"2,keyasint"`
 	// Taken says that the script is now the agent's.
 	Taken bool `cbor:"3,keyasint,omitempty"`
+	// Owed is set from then until the ticket is given up.
+	Owed bool `cbor:"4,keyasint,omitempty" level:"3"`
 }
 
 // Next implements script.Program.
@@ -69,10 +93,14 @@ func (c *Callback) Next(w script.World, last script.Outcome) []script.Verb {
 		answer := script.Answer()
 		answer.Lenient = true
 		return []script.Verb{answer, script.Play(spoken.CallingBack), script.Dial(directory.Destination(c.Request.Number), "")}
+	case c.Owed:
+		return []script.Verb{script.Play(spoken.Failure), script.HangUp(last.Failure)}
 	case c.Taken:
 		return []script.Verb{script.Play(spoken.CallbackFailed), script.HangUp(last.Failure)}
 	case last.Of == script.Starts:
 		return []script.Verb{c.Hint.claim()}
+	case last.Result.Done && !c.Request.mayBeDialled(w):
+		return []script.Verb{script.Commit(notes.Txn{Put: Drop(c.Hint.Ticket).Put}), script.HangUp(routing.Barred)}
 	case last.Result.Done:
 		_, extension := c.Hint.Ticket.Queue()
 		q, _ := w.Directory.Queue(w.Tenant, extension)
@@ -86,9 +114,20 @@ func (c *Callback) Next(w script.World, last script.Outcome) []script.Verb {
 // Complete implements script.Program.
 func (*Callback) Complete(script.World, string) bool { return true }
 
-// Answered returns what must be written with the save of the agent's answer.
-func (c *Callback) Answered() notes.Txn {
+// PutOff lets those behind a caller who could not be dialled go first for a while, which counts from when the agent is free.
+// If no line was free, that holds for all the queue's call-backs: the callers who wait may be the ones who have the lines.
+func (c *Callback) PutOff(agentFree time.Time, noLine bool) notes.Txn {
+	t := c.Hint.Ticket
+	name, wait := string(t), max(retryAfter, agentFree.Sub(t.Joined())/retryShare)
+	if noLine {
+		name, wait = t.line(), retryAfter
+	}
+	return notes.Txn{Put: []notes.Note{{Key: notes.PutOffKey(name), Value: notes.RestFor(agentFree, wait).Value()}}}
+}
+
+// Made returns what must be written with the save that has the caller dialled.
+func (c *Callback) Made() notes.Txn {
 	tenant, queue := c.Hint.Ticket.Queue()
-	c.Taken = true
+	c.Owed = false
 	return notes.Txn{Put: Drop(c.Hint.Ticket).Put, Add: count(tenant, queue, records.CalledBack)}
 }

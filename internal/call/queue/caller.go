@@ -57,6 +57,20 @@ func (c *Caller) Take(hint Hint) bool {
 	return true
 }
 
+// TurnedAway reports whether there is a caller, and it has found the queue full.
+func (c *Caller) TurnedAway() bool { return c != nil && c.Outcome != "" && c.Ticket == "" }
+
+// HandOver returns the program of another call that is to have the caller's place, or nil if there is none. The stay is then
+// that call's alone, which must be saved together with the end of this one's script.
+func (c *Caller) HandOver() *Caller {
+	if !c.Waits() || c.Ticket == "" {
+		return nil
+	}
+	heir := &Caller{Queue: c.Queue, Dialled: c.Dialled, Label: c.Label, Joined: c.Joined, Ticket: c.Ticket}
+	c.Joined = time.Time{}
+	return heir
+}
+
 // Next implements script.Program.
 func (c *Caller) Next(w script.World, last script.Outcome) []script.Verb {
 	q, exists := w.Directory.Queue(w.Tenant, c.Queue)
@@ -70,11 +84,17 @@ func (c *Caller) Next(w script.World, last script.Outcome) []script.Verb {
 	case c.Ticket == "" && !last.Result.Done:
 		turnedAway := notes.Txn{Add: count(notes.TenantOf(w.Directory, w.Tenant), c.Queue, Joined, records.Overflowed)}
 		return append([]script.Verb{script.Commit(turnedAway), script.Wait(settleTime)}, c.overflow(w, q, routing.Busy)...)
+	case last.Of == script.Commits && !last.Result.Done && c.Offer == nil: // The place that was handed over could not be had.
+		c.Ticket = ""
+		return []script.Verb{c.join(w, q)}
 	}
 	c.Ticket = cmp.Or(c.Ticket, Ticket(last.Result.Held))
 	if !exists || w.Line.Spent || txn.Due(c.limit(q), w.Now) {
 		tenant, _ := c.Ticket.Queue()
 		leaves := notes.Txn{Release: w.Held, Add: count(tenant, c.Queue, records.Overflowed)}
+		if last.Of == script.Offers {
+			leaves.Put = c.Offer.miss(w.Now).Txn.Put
+		}
 		return append([]script.Verb{script.Commit(leaves)}, c.overflow(w, q, routing.NoAnswer)...)
 	}
 	if c.Offer != nil {
@@ -91,7 +111,11 @@ func (c *Caller) join(w script.World, q directory.Queue) script.Verb {
 	if slices.Contains(q.PriorityNumbers, c.Dialled) || slices.Contains(q.PriorityNumbers, w.Shown.Visible()) {
 		rank = Preferred
 	}
-	c.Joined, c.AnnounceAt = w.Now, w.Now.Add(firstAnnouncement)
+	if c.AnnounceAt = w.Now.Add(firstAnnouncement); c.Ticket != "" {
+		c.Ticket = c.Ticket.raisedTo(rank)
+		return script.Commit(notes.Txn{Hold: []string{string(c.Ticket)}}).Thrift()
+	}
+	c.Joined = w.Now
 	txn := notes.Txn{Hold: []string{nextTicket(tenant, c.Queue, rank, w.Now)}, Add: count(tenant, c.Queue, Joined)}
 	if q.MaxWaiting > 0 {
 		txn.If = []notes.Condition{{Key: notes.HoldKey(tenant.Line(c.Queue)), Test: notes.Fewer, N: int64(q.MaxWaiting)}}
@@ -134,16 +158,14 @@ func (c *Caller) wait(w script.World, q directory.Queue, last script.Outcome) []
 		c.Outcome, c.Left = records.AskedForCallback, w.Now
 		return []script.Verb{script.Commit(request.replace(c.Ticket)), script.Play(spoken.CallbackPromise + spoken.Goodbye), script.HangUp(routing.Completed)}
 	case last.Of == script.Asks && !last.Failed():
-		return []script.Verb{script.Play(position(last.Count) + proposal)}
-	case txn.Due(c.AnnounceAt, w.Now) && w.Line.Holding: // A Play would wait for the hold to end, past any limit.
-		c.AnnounceAt = time.Time{}
+		return []script.Verb{script.Mention(position(last.Count) + proposal)}
 	case txn.Due(c.AnnounceAt, w.Now):
 		c.AnnounceAt = time.Time{}
 		if tenant, _ := c.Ticket.Queue(); q.AnnounceSeconds > 0 {
 			return []script.Verb{script.Ask(script.Question{Count: &notes.Span{From: notes.HoldKey(tenant.Line(c.Queue)), To: notes.HoldKey(string(c.Ticket))}})}
 		}
 		if proposal != "" {
-			return []script.Verb{script.Play(proposal)}
+			return []script.Verb{script.Mention(proposal)}
 		}
 	}
 	if c.AnnounceAt.IsZero() { // The time runs from the end of the last.
@@ -167,7 +189,7 @@ func (c *Caller) overflow(w script.World, q directory.Queue, cause routing.Failu
 }
 
 func dismiss(cause routing.Failure) []script.Verb {
-	return []script.Verb{script.Play(spoken.Unavailable + spoken.Goodbye), script.HangUp(cause)}
+	return []script.Verb{script.Mention(spoken.Unavailable + spoken.Goodbye), script.HangUp(cause)}
 }
 
 // Answered returns what must be written with the save that connects the caller to an agent.

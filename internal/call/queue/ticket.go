@@ -38,6 +38,13 @@ func (t Ticket) Queue() (notes.Tenant, string) {
 // Place sorts the tickets of any lines by rank, and then by arrival.
 func (t Ticket) Place() string { return string(t[strings.LastIndexByte(string(t), '/')+1:]) }
 
+func (t Ticket) line() string { return strings.TrimSuffix(string(t), t.Place()) }
+
+// raisedTo returns the ticket with the same turn, in the earlier of its own rank and the given one.
+func (t Ticket) raisedTo(rank Rank) Ticket {
+	return min(t, Ticket(t.line()+string(rank)+t.Place()[len(rank):]))
+}
+
 // Turn sorts them by arrival alone.
 func (t Ticket) Turn() string {
 	ranked, _, _ := strings.Cut(t.Place(), "@")

@@ -90,8 +90,12 @@ func (p *Party) welcome(w script.World, settings directory.Room) []script.Verb {
 	if settings.JoinMuted && !p.Moderator {
 		p.toggleMute()
 	}
-	if p.Stage == opening {
-		return p.sit(spoken.RoomFirst)
+	var notice []script.Verb
+	if tenant, _ := w.Directory.Tenant(w.Tenant); tenant.AnnounceRecording { // Any other party's call may record the mix, now or later.
+		notice = append(notice, script.Play(spoken.CallIsRecorded))
 	}
-	return p.sit(spoken.RoomJoined)
+	if p.Stage == opening {
+		return append(notice, p.sit(spoken.RoomFirst)...)
+	}
+	return append(notice, p.sit(spoken.RoomJoined)...)
 }

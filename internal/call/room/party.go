@@ -118,9 +118,6 @@ func (p *Party) Next(w script.World, last script.Outcome) []script.Verb {
 	case removingLast, mutingOthers:
 		return p.command(w, last)
 	case removed:
-		if w.Line.Holding {
-			return []script.Verb{script.HangUp(Removed)}
-		}
 		return append([]script.Verb{script.Commit(notes.Txn{Release: w.Held})}, leave(spoken.RoomRemoved, Removed)...)
 	default:
 		return p.takeKeys(w, last.Keys)
@@ -165,5 +162,5 @@ func read(query notes.Query) []script.Verb {
 }
 
 func leave(last media.Sounds, cause routing.Failure) []script.Verb {
-	return []script.Verb{script.Play(last), script.HangUp(cause)}
+	return []script.Verb{script.Mention(last), script.HangUp(cause)}
 }

@@ -46,6 +46,64 @@ func IsEmergency(dir directory.Directory, first Target, now time.Time) bool {
 	return false
 }
 
+// MayReachEmergency reports whether a call to a target could come to an emergency number although nobody asks for that: at any
+// hour, and whoever fails to answer on the way. Whatever chooses a destination for somebody else asks here.
+func MayReachEmergency(dir directory.Directory, first Target) bool {
+	type way struct {
+		tenant  string
+		to      directory.Destination
+		grouped bool
+	}
+	var ways []way
+	followed := map[way]bool{}
+	for target, grouped := first, false; !target.Emergency; ways = ways[1:] {
+		follow := func(grouped bool, all ...directory.Destination) {
+			for _, to := range all {
+				if next := (way{target.Tenant, to, grouped}); to != "" && !followed[next] {
+					followed[next], ways = true, append(ways, next)
+				}
+			}
+		}
+		follow(grouped || target.Kind == Group, target.Members...)
+		if follow(false, target.unasked(dir)); !grouped {
+			follow(false, target.diversions(dir)...)
+		}
+		if len(ways) == 0 {
+			return false
+		}
+		target, grouped = Follow(dir, ways[0].tenant, ways[0].to), ways[0].grouped
+	}
+	return true
+}
+
+// unasked returns where a menu or a queue sends a caller who presses no key, if anywhere.
+func (t Target) unasked(dir directory.Directory) directory.Destination {
+	switch t.Kind {
+	case Menu:
+		menu, _ := dir.Menu(t.Tenant, t.Name)
+		return menu.NoInput
+	case Queue:
+		queue, _ := dir.Queue(t.Tenant, t.Name)
+		return queue.Overflow
+	default:
+		return ""
+	}
+}
+
+// diversions lists where a target that is no group's member sends a call when it is closed or fails. Any may be empty.
+func (t Target) diversions(dir directory.Directory) (all []directory.Destination) {
+	for _, hours := range [...]*directory.Hours{t.numberHours, t.groupHours} {
+		if hours != nil {
+			all = append(all, hours.Closed)
+		}
+	}
+	for _, failure := range [...]Failure{Busy, NoAnswer, Unreachable} {
+		to, _ := Fallback(dir, t, failure)
+		all = append(all, to)
+	}
+	return all
+}
+
 func emergencyTarget(tenant string, emergency directory.Emergency) Target {
 	return Target{Kind: Trunks, Tenant: tenant, Name: emergency.Number, Trunks: emergency.Trunks, Emergency: true}
 }

@@ -97,7 +97,13 @@ func (t Target) At(now time.Time) Target {
 // TakesOffers reports whether a queue may ring an agent. It follows no phone's forward, which could lead to another agent.
 func TakesOffers(dir directory.Directory, tenant string, agent directory.Destination) bool {
 	target := Follow(dir, tenant, agent)
-	return target.Failure == Failure{} && !target.Emergency && !target.IsScripted() && (target.Kind != Forward || target.Tenant != tenant)
+	if target.Failure != (Failure{}) || target.IsScripted() {
+		return false
+	}
+	if target.Tenant == tenant {
+		return !target.Emergency && target.Kind != Forward
+	}
+	return !MayReachEmergency(dir, Target{Kind: Group, Tenant: tenant, Members: []directory.Destination{agent}})
 }
 
 // NeedsPrompts reports whether a scripted target is of no use to a caller who cannot hear them.

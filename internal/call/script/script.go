@@ -188,7 +188,7 @@ func (s *Script) Advance(w World, p Program) Effects {
 }
 
 func (s *Script) move(w World, p Program, v *Verb) {
-	if w.Line.Deaf && v.Kind == Plays {
+	if v.Kind == Plays && (w.Line.Deaf || w.Line.Holding && v.Lenient) {
 		s.finish(Outcome{})
 		return
 	}

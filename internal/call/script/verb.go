@@ -52,7 +52,7 @@ type Verb struct {
 	// same result again. The caller's ACK would wait behind that save.
 	Thrifty bool `cbor:"122,keyasint,omitempty"`
 	// Lenient has a Gather take a key that follows a fault, where a key lost before it could do no harm. It has an Answer
-	// take a caller who cannot hear prompts.
+	// take a caller who cannot hear prompts, and a Play end when the caller holds.
 	Lenient bool `cbor:"10,keyasint,omitempty"`
 	// Urgent is for what stands between a caller and an emergency service. An Answer that finds no codec for prompts
 	// fails and leaves the call up. A Gather lasts urgentTime at most, whatever the caller or the anchor does, and begins
@@ -68,6 +68,9 @@ func Accept() Verb { return Verb{Kind: Accepts} }
 
 // Play says something to its end. Keys that are pressed meanwhile are kept for the next Gather.
 func Play(prompt media.Sounds) Verb { return Verb{Kind: Plays, Sounds: prompt} }
+
+// Mention is a Play that waits for no hold, and so puts off no deadline or check of its program.
+func Mention(prompt media.Sounds) Verb { return Verb{Kind: Plays, Sounds: prompt, Lenient: true} }
 
 // Gather plays a prompt that a key interrupts, and waits so long after it for a first key. It takes keys until the
 // program calls them Complete, or the caller pauses. An entry of which a key may have been lost is asked for again.

@@ -99,7 +99,7 @@ func (*Supervisor) Complete(script.World, string) bool { return true }
 
 func (s *Supervisor) sit(seat media.Mix) (verbs []script.Verb) {
 	if s.Announced != s.Mode {
-		verbs = append(verbs, script.Play(prompts[s.Mode]))
+		verbs = append(verbs, script.Mention(prompts[s.Mode]))
 	}
 	s.Seat, s.Announced = seat, s.Mode
 	return append(verbs, script.WaitFor(modeKeys, renewEvery))

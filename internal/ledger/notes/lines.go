@@ -28,6 +28,12 @@ func (t Tenant) Line(queue string) string { return t.Lines() + queue + "/" }
 // Offering names the hold that a call has while it offers a ticket. The ticket keeps its place, and no Survey lists it.
 func Offering(ticket string) string { return "offering/" + ticket }
 
+// RequestMark begins the note of a ticket whose caller is to be called back, and no call's id.
+const RequestMark = "!"
+
+// PutOffKey is that of a Rest during which no Survey lists such a ticket, or any of them in a Line. It needs level 3.
+func PutOffKey(ticketOrLine string) string { return "put-off/" + ticketOrLine }
+
 // Agent returns the name under which calls hold and use an agent.
 func (t Tenant) Agent(agent string) string { return t.Key("agent/" + agent) }
 

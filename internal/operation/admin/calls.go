@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
+	"stayline/internal/call/order"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
@@ -161,7 +165,7 @@ func (s *callsAPI) hasRecord(ctx context.Context, id ident.CallID) bool {
 
 // hangUp follows the call if it changes hands meanwhile.
 func (s *callsAPI) hangUp(ctx context.Context, in *hangUpInput) (none, error) {
-	request := api.Request{Method: http.MethodDelete, Path: "/v1/self/calls/" + string(in.ID)}
+	key := cmp.Or(in.Key, rand.Text())
 	for told := false; ; told = true {
 		owned, err := s.owned(ctx, in.ID)
 		if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Status == http.StatusNotFound && (told || in.Key != "" && s.hasRecord(ctx, in.ID)) {
@@ -169,12 +173,27 @@ func (s *callsAPI) hangUp(ctx context.Context, in *hangUpInput) (none, error) {
 		} else if err != nil {
 			return none{}, err
 		}
-		if owner, known := s.View().Servers[owned.Owner]; known && s.peers.tell(ctx, owner, request) == nil {
-			return none{}, nil
+		if owner, known := s.View().Servers[owned.Owner]; known {
+			err := s.peers.tell(ctx, owner, s.hangUpRequest(ctx, in, key, owned))
+			if err == nil || refusesOrder(err) {
+				return none{}, err
+			}
 		}
 		if !clock.Pause(ctx, retryEvery) {
 			return none{}, refuse(http.StatusServiceUnavailable, "the call's owner does not answer")
 		}
+	}
+}
+
+// hangUpRequest is an order if the call must know the tenant or the key.
+func (s *callsAPI) hangUpRequest(ctx context.Context, in *hangUpInput, key string, owned cluster.Owned) api.Request {
+	switch tenant := grantOf(ctx).Tenant; {
+	case s.View().Level < level.Three || tenant == "" && in.Key == "":
+		return api.Request{Method: http.MethodDelete, Path: "/v1/self/calls/" + string(in.ID)}
+	case tenant == "":
+		return orderRequest(in.ID, order.Order{Key: key, Tenant: owned.Summary.Tenant, Action: order.End})
+	default:
+		return orderRequest(in.ID, order.Order{Key: key, Tenant: tenant, Action: order.HangUp})
 	}
 }
 

@@ -115,3 +115,9 @@ Reading found these, none of which had been seen to fail:
 That time also paces the members in four other ways, so raising it for the test would change what is tested.
 
 Most interop tests with cases ran one after another. Side by side, twelve at a time, they take 200 s in place of 382. With that, and the races of packages that mostly wait on shared cores, CI took 11 min 26 s in place of 12 min 26 s, in one run each.
+
+## Keys that real phones typed as an address went home
+
+CI once failed two cases of `TestMenusAndVoicemailGoOnThroughFaults`, and kept only part of one case's logs. Under load the case with SRTP failed again, once in six runs: the restarted server became steady after 21 s in place of 10, so its address went home in the middle of a PIN, and the mailbox rightly asked again. The test now waits for that move, as it does before its other entries.
+
+That does not explain the other case, whose keys came by INFO and whose address had gone home 5 s earlier. It passed five runs with the entry shifted around the move. A phone that stalls for 2 s between keys would fail in that way, and the phones wrote to a shared disk, so their files are now in memory. This second cause is a guess.

@@ -167,4 +167,18 @@ func TestTheWebPagesPhonesTalkThroughATakeover(t *testing.T) {
 	ann.shows("Its longest gap was")
 	bob.click("hang-up")
 	ann.shows("Ready")
+
+	ann.click("call")
+	bob.until(`document.title === "100 is calling"`)
+	bob.click("answer")
+	ann.shows("Its longest gap was")
+	for _, node := range o.state().Nodes {
+		if node.PID > 0 && node.Name != before.Owner {
+			nettest.Must(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		}
+	}
+	ann.shows("No audio has arrived for")
+	ann.do(chromedp.Evaluate(`new MutationObserver(() => window.told ||= problem.innerText.includes("not put on hold")).observe(problem, {childList: true})`, nil))
+	ann.click("hold")
+	ann.until(`window.told === true`)
 }

@@ -73,6 +73,7 @@ func shutsServersOut(t *testing.T, release build) {
 }
 
 func TestOldMembersAreShutOutAndHarmNothing(t *testing.T)             { shutsMembersOut(t, previous) }
+func TestMembersOfLevelOneAreShutOutAndHarmNothing(t *testing.T)      { shutsMembersOut(t, fourth) }
 func TestMembersThatKnowNoLevelAreShutOutAndHarmNothing(t *testing.T) { shutsMembersOut(t, third) }
 
 func shutsMembersOut(t *testing.T, release build) {

@@ -137,7 +137,7 @@ func (a *anchor) compose(prompt []byte, prompting bool, frame int64, w *worker) 
 	switch {
 	case prompting:
 		p = a.carry(buffer, frame, prompt)
-	case a.ringing.sounds(a.order.at, w.now):
+	case a.rings(w.now):
 		p = a.player.Next(buffer, frame, a.ringing.payloadType)
 	case a.answering != nil && a.answering.music != nil:
 		payload, _ := a.answering.music.Next()

@@ -39,4 +39,13 @@ func (r *ringing) sounds(peerHeard, now time.Duration) bool {
 	return r.sounding
 }
 
+// rings is ringing.sounds for a peer whose audio comes directly or through a mixer.
+func (a *anchor) rings(now time.Duration) bool {
+	heard := a.order.at
+	if a.seat != nil {
+		heard = max(heard, a.seat.voicedAt)
+	}
+	return a.ringing.sounds(heard, now)
+}
+
 func (r *ringing) insists(now time.Duration) bool { return now < r.until }

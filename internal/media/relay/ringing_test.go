@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/media"
 	"stayline/internal/media/music"
+	"stayline/internal/media/packet"
 )
 
 func TestToneSoundsOnlyWhileTheCalleeSendsNothing(t *testing.T) {
@@ -46,4 +47,29 @@ func TestToneGivesWayToEarlyMedia(t *testing.T) {
 		t.Fatalf("the caller got %x", tone)
 	}
 	callee.isHeardBy(caller)
+}
+
+func TestToneGivesWayToEarlyMediaThatAMixerConverts(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	x := s.server()
+	caller, callee := s.call(x, s.server(), func(a, b *media.Spec) {
+		a.Music = media.Music{Tone: media.European, PayloadType: media.TypePCMU} // So that it can be told from the mix.
+		a.Codecs, b.Codecs, a.Mix, b.Mix = media.Codecs{Play: media.PCMA}, media.Codecs{Play: media.PCMU}, roomAt(x, "a"), roomAt(x, "a")
+		a.Mix.Peer, b.Mix.Peer = b.Codecs, a.Codecs
+	})
+	getsOnly := func(what string, payloadType uint8, meanwhile func()) {
+		run := 0
+		eventually(t, what, func() bool {
+			meanwhile()
+			if p, _ := caller.receive(music.FrameTime); p != nil && packet.Classify(p) == packet.IsRTP {
+				if run++; packet.RTP(p).PayloadType() != payloadType {
+					run = 0
+				}
+			}
+			return run == 25
+		})
+	}
+	getsOnly("the tone", media.TypePCMU, func() {})
+	getsOnly("the early media", media.TypePCMA, func() { callee.speak() })
 }

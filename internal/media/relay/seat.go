@@ -29,6 +29,7 @@ type seat struct {
 
 	since           time.Duration // When it had its first frame.
 	sentAt, mixedAt time.Duration
+	voicedAt        time.Duration // When its mix last had anybody's audio.
 	allowance       allowance
 	// Frames are counted as the anchor's own sounds count them. Offset is added to the mixer's count.
 	tick, played int64
@@ -116,7 +117,10 @@ func (a *anchor) deliverMixed(e *link.Entry, w *worker) bool {
 	case s.tick == 0 || a.player == nil:
 		return false
 	}
-	if s.mixedAt = w.now; a.orders.deaf || a.prompting() {
+	if f.Speaks != 0 {
+		s.voicedAt = w.now
+	}
+	if s.mixedAt = w.now; a.orders.deaf || a.prompting() || a.rings(w.now) {
 		return false
 	}
 	frame := s.tick + int64(int32(f.Timestamp+s.offset-uint32(s.tick)))

@@ -106,6 +106,8 @@ func (m manager) editsBesideSomebodyElse(token api.Token) {
 	m.save(fieldAt("name"), "somebody else changed this to: Theirs")
 	m.stored(phone, `"name":"Theirs","ring_s":7}`)
 	must(m.text(m.client, "PATCH", phone, `{"forward":{"busy":"101"}}`))
+	m.save("main", "Save again if both are right")
+	m.stored(phone, `"name":"Theirs"`)
 	m.save("main", "Phone 100 was saved")
 	m.stored(phone, `"name":"Mine","ring_s":7,"forward":{"always":"101","busy":"101"}}`)
 

@@ -217,5 +217,7 @@ func TestThePageOutlivesItsOwnNode(t *testing.T) {
 	p.until(`!document.querySelector("main.stale")`)
 	p.do(chromedp.Evaluate(`document.querySelector("#calls td:last-child button").click(); document.querySelector("#confirm .primary").click()`, nil))
 	p.eventually("the call is hung up", func() bool { return len(p.nodes[1].hungUp) > 0 })
+	p.check("the phone is another node's", `$("header a[target]").host !== location.host`)
 	p.check("signing out empties a page that cannot be loaded again", `($("#sign-out").click(), !/later|manager/.test(document.body.innerText))`)
+	p.until(`!document.querySelector("#sign-in").hidden`)
 }

@@ -54,6 +54,7 @@ func (q search) inTarget(target api.Target) bool {
 }
 
 // search puts an exact match first, so that longer extensions never crowd it out, and mailboxes last.
+// Nor do longer names crowd out an exact one.
 func (in *destinationsInput) search(snapshot *directory.Snapshot) (found []api.Target) {
 	exact, exists := targetAt(snapshot, in.Tenant, directory.Destination(in.Search))
 	if exists {
@@ -63,11 +64,12 @@ func (in *destinationsInput) search(snapshot *directory.Snapshot) (found []api.T
 	for _, kind := range targetKinds {
 		room := in.Each
 		for ref := range snapshot.Refs(kind, in.Tenant, "") {
-			if room == 0 && len(mailboxes) == in.Each {
+			if room <= 0 && len(mailboxes) == in.Each && in.Search == "" {
 				break
 			}
 			target := api.Target{Destination: directory.Destination(ref.Name), Kind: kind.String(), Name: snapshot.Title(ref)}
-			if room > 0 && target != exact && in.Search.inTarget(target) {
+			named := room > -in.Each && in.Search != "" && strings.EqualFold(target.Name, string(in.Search))
+			if (room > 0 || named) && target != exact && in.Search.inTarget(target) {
 				found, room = append(found, target), room-1
 			}
 			target.Destination, target.Kind = directory.MailboxOf(ref.Name), mailboxKind

@@ -43,7 +43,7 @@ func Decode(file []byte, limit time.Duration) ([]byte, error) {
 		return nil, fmt.Errorf("it has %d channels at %d Hz; save it at 8,000 to 384,000 Hz", f.Channels, f.Rate)
 	}
 	// The header does not say which end of a wider frame is padding.
-	if int(f.FrameSize) > size*int(f.Channels) && f.Bits == 24 {
+	if int(f.FrameSize) > size*int(f.Channels) && (f.Bits == 24 || f.BytesPerSecond == f.Rate*uint32(f.FrameSize)) {
 		return nil, fmt.Errorf("its samples of %d bits are padded to %d bytes; save it as 16-bit PCM", f.Bits, f.FrameSize/f.Channels)
 	}
 	frames := len(data) / size / int(f.Channels)

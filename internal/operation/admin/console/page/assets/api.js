@@ -33,6 +33,12 @@ export const isSignedOut = (error) => error instanceof Refusal && error.status =
 export let node = "";
 let reads = new AbortController();
 
+const datePrecisionMS = 2000;
+let clockErrorMS = 0;
+
+/** Is Date.now by the cluster's clock. */
+export const clusterNow = () => Date.now() + clockErrorMS;
+
 /**
  * Sends later requests to another node, and gives up the reads that the last has not answered.
  * @param {string} address
@@ -58,6 +64,8 @@ export async function send(path, { method = "GET", query = {}, body, headers = {
     body: raw ? body : JSON.stringify(body),
     signal: AbortSignal.any([AbortSignal.timeout(timeoutMS), ...(method === "GET" ? [reads.signal] : [])]),
   });
+  const ahead = Date.parse(response.headers.get("Date") ?? "") - Date.now();
+  if (!Number.isNaN(ahead)) clockErrorMS = Math.abs(ahead) > datePrecisionMS ? ahead : 0;
   if (!response.ok) {
     const refusal = await response.json().catch(() => ({ detail: "no node answers" }));
     throw new Refusal(response.status, refusal.detail, refusal.errors);

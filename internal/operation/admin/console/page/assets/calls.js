@@ -1,5 +1,5 @@
 // @ts-check
-import { request } from "./api.js";
+import { clusterNow, request } from "./api.js";
 import { button, confirmed, copyOfTemplate, dateTime, element, fillTable, find, minutes, pill, timeOfDay } from "./dom.js";
 import { notKnown } from "./health.js";
 import { steadyRows } from "./steady.js";
@@ -91,7 +91,7 @@ const liveRow = (call, listed, session) => [
   idOf(call, session), call.tenant, call.from, element("span", "", call.to, element("bdi", "faint", call.parties ? ` → ${call.parties.join(", ")}` : "")),
   ...(listed ? [
     pill(call.stranded ? "stranded" : call.answered ? "answered" : "ringing"),
-    call.stranded ? "unknown" : minutes(Date.now() - Date.parse(call.started_at)), call.owner, String(call.epoch),
+    call.stranded ? "unknown" : minutes(clusterNow() - Date.parse(call.started_at)), call.owner, String(call.epoch),
     session.grant.read_only ? "" : button("Hang up", () => hangUp(call, session)),
   ] : [element("span", "faint", "off this page"), "", "", "", ""]),
 ];
@@ -133,7 +133,7 @@ async function hangUp(call, session) {
 
 /** @param {string} id */
 async function showTrace(id) {
-  /** @type {{messages: Message[], record?: {legs: Leg[]}, unreachable?: string[]}} */
+  /** @type {{messages: Message[], record?: {legs: Leg[], takeovers: number}, unreachable?: string[]}} */
   const trace = await request(`calls/${encodeURIComponent(id)}/trace`);
   const parts = [...Map.groupBy(trace.messages, (message) => message.epoch)].flatMap(([epoch, messages]) => [
     element("h3", "", `Epoch ${epoch}, owned by ${messages[0].node}`),
@@ -147,7 +147,8 @@ async function showTrace(id) {
       leg.party, leg.trunk, billed(leg), String(leg.packets), String(leg.lost_packets), `${leg.jitter_ms.toFixed(1)} ms`,
       String(leg.reported?.lost_packets ?? "not reported"), leg.reported?.round_trip_ms ? `${leg.reported.round_trip_ms.toFixed(1)} ms` : "",
     ]), "No legs.");
-    parts.unshift(element("div", "scroll", legs));
+    const partial = trace.record.takeovers > 0 ? "The counts of packets are partial: a lost server takes some with it, and none are counted while no server has the call." : "";
+    parts.unshift(element("div", "scroll", legs), element("p", "faint", partial));
   }
   const missing = trace.unreachable ? ` No answer came from ${trace.unreachable.join(", ")}.` : "";
   find("#trace h2").textContent = `Call ${id}`;

@@ -50,6 +50,8 @@ function healthOf({ nodes, majority, troubles, sites = [] }) {
   if (down) return ["warn", `Down: ${down}`];
   if (waiting) return ["warn", `Waiting: ${waiting}`];
   if (troubles?.length) return ["warn", "All nodes up, with troubles"];
+  const drained = names((node) => node.state.startsWith("drain"));
+  if (drained && nodes.filter((node) => node.state === "serving").length < 2) return ["warn", `No server can take over. Drained: ${drained}`];
   const needed = sites.filter((site) => !site.expendable).map((site) => site.name).join(", ");
   return needed ? ["warn", `Cannot lose: ${needed}`] : ["good", "All nodes up"];
 }

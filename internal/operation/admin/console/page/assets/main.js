@@ -1,10 +1,12 @@
 // @ts-check
-import { isSignedOut, reason, request } from "./api.js";
+import { isSignedOut, node, reason, request } from "./api.js";
 import { find } from "./dom.js";
 import { readState } from "./health.js";
 import { closeView, refreshView } from "./navigation.js";
 import { findAnotherNode, learnNodes } from "./nodes.js";
 import { showFailure, showOutOfDate, showState, showUpToDate } from "./notices.js";
+import { staysForEdits } from "./unsaved.js";
+import { views } from "./views.js";
 
 const refreshMS = 1000;
 /** Longer than a node usually takes to find that the store has no majority. */
@@ -17,7 +19,8 @@ function signOut(why = "") {
   // The reload hangs if the node that served the page has gone.
   for (const part of ["main", "#tabs", "#health"]) find(part).replaceChildren();
   find("#who").textContent = "Signed out";
-  location.reload();
+  if (node && new URL(node).origin !== location.origin) location.assign(new URL("/", node));
+  else location.reload();
 }
 
 /** @param {string} why */
@@ -62,7 +65,8 @@ async function run(grant) {
   find("#who").textContent = [grant.name, grant.tenant, grant.read_only && "read-only"].filter(Boolean).join(" · ");
   find("#sign-in").hidden = true;
   find("main").hidden = find("#sign-out").hidden = false;
-  addEventListener("hashchange", () => {
+  addEventListener("hashchange", (event) => {
+    if (staysForEdits(event)) return;
     closeView();
     session.refresh();
   });
@@ -96,7 +100,12 @@ find("#sign-in").onsubmit = (event) => {
   signIn(/** @type {HTMLInputElement} */ (find("#token")).value.trim());
 };
 // The address may begin with a token: #TOKEN/PATH.
-const tokenInAddress = () => location.hash.slice(1).split("/")[0];
+function tokenInAddress() {
+  const [first] = location.hash.slice(1).split("/");
+  if (!views.some((view) => view.path === first)) return first;
+  history.replaceState(null, "", `#/${location.hash.slice(1)}`);
+  return "";
+}
 addEventListener("hashchange", () => tokenInAddress() && location.reload());
 const given = tokenInAddress();
 history.replaceState(null, "", location.pathname + location.hash.replace(given, ""));

@@ -1,6 +1,7 @@
 // @ts-check
 // The page asks the node that served it, and moves to another when that fails.
 import { moveTo, node, request } from "./api.js";
+import { find } from "./dom.js";
 
 const learnEveryMS = 60_000;
 const probeMS = 2000;
@@ -32,6 +33,9 @@ export async function findAnotherNode() {
   if (searching || nodes.length === 0) return;
   searching = true;
   const [own, other] = await Promise.allSettled([probe(node), Promise.any(nodes.map(probe))]);
-  if (own.status === "rejected" && other.status === "fulfilled") moveTo(other.value);
+  if (own.status === "rejected" && other.status === "fulfilled") {
+    moveTo(other.value);
+    find("header a[target]").setAttribute("href", new URL("/phone.html", other.value).href);
+  }
   searching = false;
 }

@@ -51,7 +51,7 @@ export const destination = (placeholder = "Name, extension or outside number", f
     const found = (await targets(tenant(), { q: typed })).filter(({ kind }) => fits(kind));
     const number = unpunctuated(typed);
     const outside = /^\+?\d{7,}$/.test(number) && found[0]?.destination !== number ? [{ value: number, label: `Outside number ${number}` }] : [];
-    return [...found.map((target) => ({ value: target.destination, label: labelOf(target) })), ...outside];
+    return [...found.map((target) => ({ value: target.destination, label: labelOf(target), name: target.kind === "mailbox" ? `mailbox ${target.destination.split(":")[1]}` : target.name })), ...outside];
   },
 }));
 

@@ -22,9 +22,14 @@ export const valueAt = (thing, path) => path.split(".").reduce((inner, step) => 
  */
 export function setAt(thing, path, value) {
   const [step, ...rest] = path.split(".");
-  if (rest.length === 0) thing[step] = value;
-  else if (thing[step] || value !== undefined) setAt((thing[step] ??= {}), rest.join("."), value);
+  if (rest.length === 0) return void (thing[step] = value);
+  if (!thing[step]) implied.add((thing[step] = {}));
+  setAt(thing[step], rest.join("."), value);
+  if (implied.has(thing[step]) && same(thing[step], {})) delete thing[step];
 }
+
+/** The objects that exist only to hold a value, and go with their last. An empty one can be a setting, as voicemail is. */
+const implied = new WeakSet();
 
 /**
  * Returns the paths at which two things differ. A list counts as one value.

@@ -2,6 +2,7 @@
 // The form of one provisioned thing. Each write is conditional, so it never undoes what its user has not seen.
 import { Refusal, send } from "../api.js";
 import { confirmed, element, link } from "../dom.js";
+import { guardEdits } from "../unsaved.js";
 import { differences, mergePatch, rebase, valueAt } from "./edits.js";
 import { blame, clearProblems, drawPart, reworded } from "./fields.js";
 import { action, explained, finish, heading, make, mayPass, problem, sentence } from "./frame.js";
@@ -14,16 +15,6 @@ import { settled } from "./picker.js";
 
 /** Longer than a node takes to give up, with room for a sound on a slow line. */
 const timeoutMS = 30_000;
-
-/** Reports whether the form that is shown has edits that are not saved. */
-let unsaved = () => false;
-addEventListener("beforeunload", (event) => unsaved() && event.preventDefault());
-addEventListener("click", async (event) => {
-  const away = event.target instanceof Element && event.target.closest("a");
-  if (!away || !away.hash || !unsaved()) return;
-  event.preventDefault();
-  if (await confirmed("Discard your changes", "They have not been saved.")) location.assign(away.href);
-});
 
 class Form {
   /** @type {Stored | undefined} Missing while the thing is new. */
@@ -49,7 +40,9 @@ class Form {
     this.node.onsubmit = (event) => {
       event.preventDefault();
       this.saveButton.focus(); // A picker takes what was typed in it. Had it done so at the press, the button might have moved.
-      this.run(() => settled.then(() => this.save()));
+      const refusedFile = this.node.querySelector(".field:has(input[type=file] ~ .problem)")?.getAttribute("data-path");
+      if (refusedFile) this.run(async () => void this.say(refusedFile, "The file that you chose was refused, so this stays as it was. Choose another, or save again."));
+      else this.run(() => settled.then(() => this.save()));
     };
   }
 
@@ -90,7 +83,7 @@ class Form {
     const remove = stored && kind.fresh ? action("Delete", () => this.run(() => this.remove()), { className: "danger" }) : "";
     const buttons = writes ? [this.saveButton, kind.only ? "" : link("Cancel", ...place.address), remove] : [kind.only ? "" : link("Back", ...place.address)];
     this.node.replaceChildren(...kind.parts.map((part) => drawPart(part, editing)), element("div", "buttons", this.outcome, element("div", "row", ...buttons)));
-    unsaved = () => this.node.isConnected && differences(base, draft).length > 0;
+    guardEdits(() => this.node.isConnected && differences(base, draft).length > 0);
   }
 
   /** @param {() => Promise<void>} work */
@@ -154,7 +147,8 @@ class Form {
       this.done(`${sentence(`${this.name} was ${stored ? "saved" : "added"}`)} ${advice || ""}`, (await response.json()).warnings);
     } catch (error) {
       if (!stored || !(error instanceof Refusal) || error.status !== 412) throw error;
-      if (await this.catchUp()) return this.save();
+      // It may even have been deleted and added for somebody else, which only its user can tell.
+      if (await this.catchUp()) this.say("", "Nothing was saved, because somebody else has changed this since you opened it. The form now shows their changes with yours. Save again if both are right.");
     }
   }
 
@@ -194,7 +188,9 @@ class Form {
    * @param {string[]} [warnings]
    */
   done(text, warnings) {
-    if (this.node.isConnected) finish(this.place.address, text, warnings?.map((warning) => reworded("", warning)));
+    if (!this.node.isConnected) return;
+    guardEdits();
+    finish(this.place.address, text, warnings?.map((warning) => reworded("", warning)));
   }
 }
 

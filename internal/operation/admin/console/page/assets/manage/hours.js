@@ -40,8 +40,12 @@ const period = {
   },
 };
 
-/** @param {string} day One that comes every year, such as 12-25. */
-const withYear = (day) => `${day === "02-29" ? 2000 : new Date().getFullYear()}-${day}`;
+/** @param {string[]} days The first and last of some that come every year, such as 12-24 and 01-02. */
+function withYears(days) {
+  const later = [0, Number(days[1] < days[0])];
+  const year = days.includes("02-29") ? 2000 - later[days.indexOf("02-29")] : new Date().getFullYear();
+  return days.map((day, i) => `${year + later[i]}-${day}`);
+}
 
 /** @type {Type} */
 const holiday = {
@@ -50,16 +54,34 @@ const holiday = {
     const dates = value.split("..");
     const yearly = make("input", { type: "checkbox", checked: dates[0].length === 5 });
     const [first, last] = ["First day", "Last day, if there are several"].map((ariaLabel, i) =>
-      make("input", { type: "date", required: i === 0, ariaLabel, value: dates[i] && yearly.checked ? withYear(dates[i]) : (dates[i] ?? "") }));
-    const oninput = () => set([first.value, last.value].filter(Boolean).map((date) => (yearly.checked ? date.slice(-5) : date)).join(".."));
+      make("input", { type: "date", required: i === 0, ariaLabel, value: (yearly.checked ? withYears(dates) : dates)[i] ?? "" }));
+    function oninput() {
+      last.setCustomValidity(last.value && last.value < first.value ? "The last day is before the first." : "");
+      set([first.value, last.value].filter(Boolean).map((date) => (yearly.checked ? date.slice(-5) : date)).join(".."));
+    }
     return make("div", { className: "row wraps", oninput }, first, "to", last, element("label", "row", yearly, "Every year"));
   },
 };
 
+/** @param {string} timeZone */
+function isZone(timeZone) {
+  try {
+    return Boolean(new Intl.DateTimeFormat("en", { timeZone }));
+  } catch {
+    return false;
+  }
+}
+
 const timeZone = picked(() => ({
   placeholder: "Type a city",
-  search: async (typed) => ["UTC", ...Intl.supportedValuesOf("timeZone")]
-    .filter((zone) => zone.toLowerCase().includes(typed.toLowerCase().replaceAll(" ", "_"))).map((zone) => ({ value: zone, label: zone })),
+  async search(typed) {
+    const listed = ["UTC", ...Intl.supportedValuesOf("timeZone")];
+    const city = capitals(typed.toLowerCase()).replaceAll(" ", "_");
+    // Some browsers list a city only by its old name, such as Calcutta.
+    const renamed = [...new Set(listed.map((zone) => `${zone.split("/")[0]}/${city}`))].filter(isZone);
+    return [...new Set([...renamed, ...listed.filter((zone) => zone.toLowerCase().includes(city.toLowerCase()))])]
+      .map((zone) => ({ value: zone, label: zone, name: zone.split("/").at(-1)?.replaceAll("_", " ") }));
+  },
 }));
 
 /** @type {import("./fields.js").Part} */

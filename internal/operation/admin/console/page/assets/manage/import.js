@@ -46,6 +46,9 @@ async function post({ kind, file, tenant = "", move_numbers = false }, dryRun) {
   return (await send(`imports/${kind}`, { method: "POST", query, body: file, timeoutMS })).json();
 }
 
+/** @param {Imported} imported */
+const effects = ({ added, updated, items }) => JSON.stringify([added, updated, items]);
+
 /** @param {string} message One that was written for the command line. */
 const withoutFlags = (message) => message.replace(/give --tenant.*/, "choose one under “Into the tenant”").replace("use --move-numbers", "tick “Let numbers move”");
 
@@ -87,7 +90,15 @@ export const importing = {
       const content = await draft.file.arrayBuffer().catch(() => Promise.reject(new Refusal(422, "the file has changed; choose it again")));
       const given = { ...draft, file: new File([content], draft.file.name, { type: "text/csv" }) };
       const done = (/** @type {Imported} */ { added, updated, warnings }) => finish(address, `The sheet was imported: ${count(added)} added, ${count(updated)} updated.`, warnings);
-      waiting.replaceWith(...preview(await post(given, true), task("Import", () => post(given, false).then(done, refused), { className: "primary" })));
+      /** @type {(seen: Imported) => import("../dom.js").Content[]} */
+      const offer = (seen) => preview(seen, task("Import", () => confirm(seen).catch(refused), { className: "primary" }));
+      /** @param {Imported} seen */
+      async function confirm(seen) {
+        const now = await post(given, true);
+        if (effects(now) === effects(seen)) return done(await post(given, false));
+        outcome.replaceChildren(problem("Nothing was imported, because somebody has made a change since the preview. This is the new preview."), ...offer(now));
+      }
+      waiting.replaceWith(...offer(await post(given, true)));
     }
     const button = make("button", {}, "Preview");
     const form = make("form", {}, ...parts.map((part) => drawPart(part, { draft, secrets: [], tenant: () => "", writes: true })), button);

@@ -4,7 +4,7 @@ import { make } from "./frame.js";
 import { typingMS } from "./list.js";
 
 /**
- * @typedef {{value: string, label: string}} Option
+ * @typedef {{value: string, label: string, name?: string}} Option
  * @typedef {object} Source
  * @property {(typed: string) => Promise<Option[]>} search
  * @property {(value: string) => Promise<string>} [label]
@@ -32,7 +32,7 @@ export function picker({ search, label = async (value) => value, parse = (typed)
   let options = [];
   let [active, latest, typed, searching] = [-1, 0, false, Promise.resolve()];
 
-  // A name stands for its first match. Digits stand for themselves, or 10 would become 100.
+  // A name stands for the one option that has just that name. Digits stand for themselves, or 10 would become 100.
   const isName = () => typed && /\p{L}/u.test(input.value) && !input.value.includes(":");
 
   /** @param {number} index */
@@ -48,7 +48,10 @@ export function picker({ search, label = async (value) => value, parse = (typed)
     list.replaceChildren(...found.map((option, i) => make("li", { id: `${list.id}-${i}`, role: "option", onclick: () => choose(option.value) }, option.label)));
     list.hidden = found.length === 0;
     input.ariaExpanded = String(!list.hidden);
-    highlight(isName() ? Math.max(0, found.findIndex((option) => option.value === input.value.trim())) : -1);
+    const wanted = input.value.trim();
+    const named = found.filter(({ value, label, name }) => [value, label, name].some((text) => text?.toLowerCase() === wanted.toLowerCase()));
+    const meant = named.find((option) => option.value === wanted || named.length === 1);
+    highlight(isName() && meant ? found.indexOf(meant) : -1);
   }
   async function suggest() {
     const turn = ++latest;

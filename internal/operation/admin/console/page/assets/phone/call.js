@@ -79,6 +79,7 @@ export class Call {
       this.#offering = false;
       if (response.status !== 200) {
         stream.direction = before;
+        this.#become(this.state, `The call was not ${holding ? "put on hold" : "resumed"}: ${response.status} ${response.reason}. Try again.`);
         return this.connection.setLocalDescription({ type: "rollback" });
       }
       this.#acknowledge(response);

@@ -1,10 +1,12 @@
 // @ts-check
 import { button, element, find } from "../dom.js";
+import { ring } from "./bell.js";
 import { Call } from "./call.js";
 import { Agent } from "./sip.js";
 
 const usualPort = 7443;
-const listenMS = 10;
+const listenMS = 50;
+const packetMS = 20;
 
 const field = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (find(`#${id}`));
 const showProblem = (/** @type {(Node | string)[]} */ ...content) => find("#problem").replaceChildren(...content.filter(Boolean));
@@ -16,9 +18,13 @@ let call;
 /** @type {MediaStreamTrack | undefined} */
 let tone;
 
+const title = document.title;
+
 function show() {
   const state = call?.state ?? "idle";
   const party = call?.party;
+  document.title = state === "ringing" ? `${party} is calling` : title;
+  ring(state === "ringing");
   find("#state").textContent =
     { idle: "Ready", calling: `Calling ${party}`, ringing: `${party} is calling`, connected: `Connected to ${party}`, holding: `${party} is on hold` }[state];
   for (const part of document.querySelectorAll("[data-in]")) part.toggleAttribute("hidden", !part.getAttribute("data-in")?.includes(state));
@@ -37,21 +43,26 @@ async function voice() {
 }
 
 /**
- * Shows the longest time between two packets that the browser has played, other than across a hold.
+ * Shows whether audio arrives, and the longest time between two packets, other than across a hold.
+ * It asks the connection, since a receiver's list of sources is empty once a new stream has begun.
  * @param {Call} heard
- * @param {RTCRtpReceiver} receiver
  */
-function measureSilence(heard, receiver) {
-  let [last, longest] = [0, 0];
-  const timer = setInterval(() => {
-    if (heard.state === "idle") return clearInterval(timer);
-    const played = receiver.getSynchronizationSources()[0]?.timestamp ?? 0;
-    if (heard.state !== "connected") last = -played;
-    if (played === Math.abs(last)) return;
-    if (last > 0) longest = Math.max(longest, played - last);
-    last = played;
-    find("#silence").textContent = `Audio is arriving. Its longest gap was ${Math.round(longest)} ms.`;
-  }, listenMS);
+async function measureSilence(heard) {
+  let [last, packets, longest] = [0, 0, 0];
+  let talking = 0; // Since when the call has been off hold.
+  while (heard.connection.connectionState !== "closed") {
+    const streams = [...(await heard.connection.getStats()).values()].filter((stats) => stats.type === "inbound-rtp" && stats.lastPacketReceivedTimestamp);
+    const [newest] = streams.sort((a, b) => b.lastPacketReceivedTimestamp - a.lastPacketReceivedTimestamp);
+    talking = heard.state === "connected" && newest ? talking || newest.timestamp : 0;
+    if (talking) {
+      const { timestamp, lastPacketReceivedTimestamp: arrived, packetsReceived } = newest;
+      if (last > talking) longest = Math.max(longest, arrived - last - packetMS * Math.max(0, packetsReceived - packets - 1));
+      [last, packets] = [arrived, packetsReceived];
+      const silentS = Math.floor((timestamp - Math.max(last, talking)) / 1000);
+      find("#silence").textContent = silentS > 0 ? `No audio has arrived for ${silentS} s.` : `Audio is arriving. Its longest gap was ${Math.round(longest)} ms.`;
+    }
+    await new Promise((resolve) => setTimeout(resolve, listenMS));
+  }
 }
 
 /** @param {string | import("./sip.js").Message} other */
@@ -60,9 +71,9 @@ function begin(other) {
     showProblem(why);
     show();
   }));
-  begun.connection.addEventListener("track", ({ track, receiver }) => {
+  begun.connection.addEventListener("track", ({ track }) => {
     /** @type {HTMLAudioElement} */ (find("audio")).srcObject = new MediaStream([track]);
-    measureSilence(begun, receiver);
+    measureSilence(begun);
   }, { once: true });
   find("#silence").textContent = "No audio has arrived yet.";
   showProblem();
@@ -96,6 +107,7 @@ function registrationChanged(state, detail) {
     const link = Object.assign(element("a", "", "open this page and accept it"), { href: `https://${detail}/`, target: "_blank" });
     return showProblem(`${detail} cannot be reached, and the phone keeps trying. If the browser does not trust its certificate, `, link, ".");
   }
+  if (state === "unavailable") return showProblem(`The cluster answered ${detail}, and the phone keeps trying.`);
   const registered = state === "registered";
   if (!registered) {
     call?.hangUp();

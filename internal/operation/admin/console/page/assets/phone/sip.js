@@ -58,13 +58,14 @@ export class Agent {
    * @type {Map<string, string>}
    */
   #responses = new Map();
+  #connection = new EventTarget();
   #timer = 0;
   #attempts = 0;
 
   /**
    * @param {Account} account
    * @param {(message: Message) => void} received Takes each new request, and each response that nothing waits for.
-   * @param {(state: "registered" | "unreachable" | "refused", detail: string) => void} changed
+   * @param {(state: "registered" | "unreachable" | "unavailable" | "refused", detail: string) => void} changed
    */
   constructor(account, received, changed) {
     this.account = account;
@@ -102,6 +103,7 @@ export class Agent {
       this.close();
       this.#later(reconnectMS, () => this.#connect());
       this.changed("unreachable", server);
+      this.#connection.dispatchEvent(new Event("lost"));
     };
     socket.binaryType = "arraybuffer";
     socket.onopen = () => this.#register();
@@ -125,6 +127,10 @@ export class Agent {
     const socket = this.#socket;
     const response = await this.request("REGISTER", this.registration, { headers: [this.contact, `Expires: ${registrationSeconds}`] });
     if (socket !== this.#socket || socket?.readyState !== WebSocket.OPEN) return;
+    if (response.status === 408 || response.status >= 500) {
+      this.#later(1000 * parseInt(response.header("Retry-After")) || keepAliveMS, () => this.#register());
+      return this.changed("unavailable", `${response.status} ${response.reason}`);
+    }
     if (response.status !== 200) return this.changed("refused", `${response.status} ${response.reason}`);
     const granted = response.lines.join("\n").match(new RegExp(`${this.#host}[^,\n]*;expires=(\\d+)`))?.[1] ?? registrationSeconds;
     this.#later(500 * Number(granted), () => this.#register());
@@ -198,9 +204,16 @@ export class Agent {
     return new Promise((resolve) => {
       const finish = (/** @type {Message} */ response) => {
         options.signal?.removeEventListener("abort", cancel);
+        this.#connection.removeEventListener("lost", lost);
         this.#pending.delete(`${branch} ${method}`);
         resolve(response);
       };
+      // The cluster answers a first INVITE on the next connection, and no other request.
+      const lost = () => finish(new Message("SIP/2.0 503 Connection Lost\r\n\r\n"));
+      if (dialog.remote.includes(";tag=")) {
+        if (this.#socket?.readyState !== WebSocket.OPEN) return lost();
+        this.#connection.addEventListener("lost", lost);
+      }
       const timeout = setTimeout(() => finish(new Message("SIP/2.0 408 Request Timeout\r\n\r\n")), timeoutMS);
       this.#pending.set(`${branch} ${method}`, (response) => {
         clearTimeout(timeout);

@@ -338,7 +338,7 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	if b.Target.Emergency {
 		shed = d.Location.at(l, provisionedLocation(s.Directory, d.caller(s))).shedFor(res.StatusCode)
 	}
-	if routing.FromStatus(res.StatusCode) == routing.Incompatible && d.offerMore(s, l, cmp.Or(shed, l.Place.Shed)) {
+	if routing.FromStatus(res.StatusCode) == routing.Incompatible && d.offerMore(s, l) {
 		return
 	}
 	if res.IsRedirection() && b.Target.Intercom {

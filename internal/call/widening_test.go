@@ -92,3 +92,11 @@ func TestAnOfferThatIsWidenedToOpusHasKeysAtItsRate(t *testing.T) {
 		expect(w, "keys at 48 kHz", strings.Contains(string(w.stillRings(app).Invite.Body()), "telephone-event/48000"), true)
 	})
 }
+
+func TestAnEmergencyCallKeepsItsLocationInAWiderOffer(t *testing.T) {
+	scripted(t, func(w *world) {
+		service := only(w.carrier("first"), pcma)
+		dialLocated(w.phone("101"), 10)
+		expect(w, "the document", strings.Contains(string(w.stillRings(service).Invite.Body()), "pidf"), true)
+	})
+}

@@ -15,7 +15,9 @@ func TestAStreamWhoseLengthsAreZeroIsReadToItsEnd(t *testing.T) {
 }
 
 func TestPaddedSamplesAreRefused(t *testing.T) {
-	if _, err := Decode(tone(format{Tag: tagPCM, Channels: 2, Rate: 8000, Bits: 24, FrameSize: 8}, 440), time.Minute); err == nil || !strings.Contains(err.Error(), "padded") {
-		t.Errorf("got %v", err)
+	for _, f := range []format{{Tag: tagPCM, Channels: 2, Rate: 8000, Bits: 24, FrameSize: 8}, {Tag: tagPCM, Channels: 1, Rate: 8000, Bits: 16, FrameSize: 4, BytesPerSecond: 32000}} {
+		if _, err := Decode(tone(f, 440), time.Minute); err == nil || !strings.Contains(err.Error(), "padded") {
+			t.Errorf("%+v: got %v", f, err)
+		}
 	}
 }

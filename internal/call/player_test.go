@@ -38,6 +38,9 @@ func (w *world) tellOfPlayer(a *anchor, spec media.Spec, r *media.Report) (news 
 	}
 	if spec.Prompt.Number != 0 && now.Sub(spec.Prompt.At) >= promptTime {
 		r.Played = spec.Prompt.Number
+		for kind := range spec.Prompt.Sounds.All {
+			r.Unplayed = r.Unplayed || kind == media.IsFile && w.books.unreadable
+		}
 	}
 	if keys := spec.Keys; keys.On {
 		for a.listener == 0 {
@@ -158,6 +161,7 @@ type books struct {
 	appended []notes.Note
 	// full loses what is recorded, and hung fails every question.
 	full, hung bool
+	unreadable bool // No file can be played.
 }
 
 func newBooks() books {

@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -211,10 +212,23 @@ func (p *scripted) take(s *step, event Event) {
 		p.Unheard(cmp.Or(e.Until, s.Now).Sub(e.Since))
 	case Adopted:
 		p.Unheard(s.Now.Sub(txn.Latest(e.LastAlive, e.RelayedUntil)))
+	case Moved:
+		if !e.Planned && !e.LastAlive.IsZero() && p.playsAt(s, e.IP) {
+			p.Unheard(cmp.Or(e.LentAt, e.Back, s.Now).Sub(txn.Latest(e.LastAlive, e.RelayedUntil)))
+		}
+	case Unreached:
+		if e.Audio != AudioPassed && p.playsAt(s, e.IPs...) {
+			p.Unheard(e.Until.Sub(e.Since))
+		}
 	}
 	if p.followQueue(s, event); isFault(event) {
 		p.Interrupted(faultsStart(event), s.Now)
 	}
+}
+
+func (p *scripted) playsAt(s *step, ips ...netip.Addr) bool {
+	l := s.leg(p.For)
+	return l != nil && slices.Contains(ips, l.Audio.Anchor.Addr())
 }
 
 func faultsStart(event Event) time.Time {

@@ -231,6 +231,8 @@ type Report struct {
 
 	// Played is the Number of the Spec's Prompt once that has ended, else 0.
 	Played uint32 `cbor:"150,keyasint,omitempty" level:"2"`
+	// Unplayed says that a file in that Prompt could not be had.
+	Unplayed bool `cbor:"153,keyasint,omitempty" level:"3"`
 	// Keyed is for Keys.Take. It is nil if the Spec's Keys have all that there is.
 	Keyed *Keyed `cbor:"151,keyasint,omitempty" level:"2"`
 	// Taped is in every report while the Spec has a Tap. It is news once it is Done or has Lost some audio.

@@ -114,7 +114,12 @@ func (s *site) start(i int) {
 		defer m.hung.RUnlock()
 		mux.ServeHTTP(w, r)
 	})}
-	listener := must(tls.Listen("tcp", m.Endpoint.For(ident.MemberProbe).String(), s.tls))
+	var listener net.Listener
+	s.await("its port is free", func() bool { // A child that another test is starting has a copy of each socket.
+		var err error
+		listener, err = tls.Listen("tcp", m.Endpoint.For(ident.MemberProbe).String(), s.tls)
+		return err == nil
+	})
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = server.Serve(listener) })
 	tasks.Go(func() {

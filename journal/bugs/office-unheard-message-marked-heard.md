@@ -1,11 +1,17 @@
 # A new message that falls into an outage is marked as heard, and its lamp goes out, though its owner heard none of it
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the office features and had written none of it.
 
-**How it showed:** none of the message is played, before or after the outage. It is listed as heard, and the lamp is told "Messages-Waiting: no".
+**How it showed.** In [the script](../../test/repro/office-unheard-message-marked-heard), none of the message is played, before or after the outage. It is listed as heard, and the lamp is told "Messages-Waiting: no".
 
-**Cause, as read in the code:** internal/call/script/script.go, Unheard restarts only a Play. internal/call/voicemail/listening.go plays a message by a Gather, and takes the end of that for "heard". A sound that is left out because it cannot be loaded, as while S3 is down, probably ends in the same way.
+**Cause.** Only an announcement started again after an outage. A message is played by a verb that takes keys, and the end of that passed for heard.
 
-**Test.** [The script](../../test/repro/office-unheard-message-marked-heard) has the steps, and is expected to fail.
+**Fix.** A message or a greeting starts again too, after an outage of 2 s or of half its length. The loss of the caller's anchor, and a time in which that reached no phone, now count as outages for every such prompt.
+
+**Test.** `TestAMessageThatFallsIntoAnOutageIsPlayedAgain`.
+
+**Cost.** The owner hears a long message again from its start.
+
+**What is left.** A server that is cut off from its phones learns that only afterwards. A message that ends before then still counts as heard.

@@ -30,6 +30,8 @@ type entry struct {
 	// A pause ends an entry only once the anchor has said that it has no more keys. It may be dead, or its report lost.
 	checks  int
 	checked bool
+	// unplayed is for Outcome.Unplayed.
+	unplayed bool
 }
 
 func (s *Script) gather(w World, p Program, v *Verb) {
@@ -123,7 +125,7 @@ func (s *Script) checkAnchor(w World) bool {
 
 func (s *Script) timeOut(w World, p Program, v *Verb) {
 	if e := s.Entry; e.Keys != "" || !e.Missed || e.Repeated || v.For == 0 || v.Urgent {
-		s.finish(Outcome{Keys: e.Keys})
+		s.finish(Outcome{Keys: e.Keys, Unplayed: e.unplayed})
 		return
 	}
 	s.Entry = entry{Repeated: true}

@@ -374,16 +374,24 @@ func (s *Script) Report(r *media.Report, now time.Time) {
 	s.Press(s.Keypad.Anchor.Take(r.Keyed), ByAudio, now)
 	s.effects.Save = s.effects.Save || s.Keypad.Anchor != before
 	if r.Played != 0 && r.Played == s.Prompt.Number {
-		s.Prompt, s.effects.Save = media.Prompt{}, true
+		s.Prompt, s.effects.Save, s.Entry.unplayed = media.Prompt{}, true, r.Unplayed
 	}
 	s.Entry.checked = s.Entry.checks > 0
 	s.heldUntil(r.SinceKey, now)
 	s.Recording.report(r.Taped, now)
 }
 
-// Unheard says how long nothing could be played. After a long time a Play starts again, since nothing else would repeat it.
+// Unheard says how long nothing could be played. If that is long, or half of a file, a prompt starts again unless the caller's
+// silence would repeat it.
 func (s *Script) Unheard(length time.Duration) {
-	if length >= replayAfter && s.Doing() == Plays {
+	tolerated := replayAfter
+	for kind, name := range s.Prompt.Sounds.All {
+		if file, ok := sounds.ParseName(name); ok && kind == media.IsFile {
+			tolerated = min(tolerated, file.Length()/2)
+		}
+	}
+	once := s.Doing() == Gathers && s.Phase == playing && s.Verbs[0].For == 0 && !s.Verbs[0].Urgent
+	if length >= tolerated && (s.Doing() == Plays || once) {
 		s.enter(fresh, time.Time{})
 	}
 }

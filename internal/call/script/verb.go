@@ -163,6 +163,8 @@ type Outcome struct {
 	Keys    string       // Of a Gather or a WaitFor; empty if the caller pressed none.
 	Result  notes.Result // Of a Commit.
 	Reply                // Of an Ask.
+	// Unplayed says that a Gather without a wait has ended, and that a file in its prompt could not be had.
+	Unplayed bool
 }
 
 // Failed reports whether the verb could not be done. A Commit whose conditions were false has only its Result.

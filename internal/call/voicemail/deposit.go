@@ -53,10 +53,11 @@ func (d *Deposit) Next(w script.World, last script.Outcome) []script.Verb {
 		if state.New+state.Saved >= settings.Room() {
 			return leave(absence(d.Extension) + spoken.MailboxFull)
 		}
-		greet := script.Gather(greetingOf(state), 0) // Any key skips it.
-		greet.Lenient = true
-		return []script.Verb{greet}
+		return d.greet(state.Greeting)
 	case greeting:
+		if last.Unplayed {
+			return d.greet(nil)
+		}
 		tenant, _ := w.Directory.Tenant(w.Tenant)
 		d.Draft = &mailbox.Draft{Box: box, ID: w.NewFile(), At: w.Now.UTC().Truncate(time.Second), From: w.Shown.Visible(), FromName: w.Shown.Name}
 		return []script.Verb{script.Commit(d.Draft.Begin(settings.Room(), tenant.Quota()))}
@@ -86,11 +87,13 @@ func absence(extension string) media.Sounds {
 	return spoken.Extension + spoken.Digits(extension) + spoken.NotAvailable
 }
 
-func greetingOf(state mailbox.State) media.Sounds {
-	if state.Greeting != nil {
-		return media.File(state.Greeting.Name())
+// greet plays the mailbox's own greeting, or else the standard one. Any key skips it.
+func (d *Deposit) greet(own *sounds.File) []script.Verb {
+	greet := script.Gather(absence(d.Extension)+spoken.LeaveMessage, 0)
+	if d.Stage, greet.Lenient = greeting, true; own != nil {
+		greet.Sounds = media.File(own.Name())
 	}
-	return absence(state.Box.Extension) + spoken.LeaveMessage
+	return []script.Verb{greet}
 }
 
 // refusal says why a draft could not begin.

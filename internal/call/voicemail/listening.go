@@ -55,6 +55,9 @@ func (l *listening) next(w script.World, s *Session, last script.Outcome) []scri
 		}
 		return l.fetch(w, s)
 	}
+	if last.Unplayed {
+		return l.offer(spoken.Failure)
+	}
 	return l.pressed(w, s, last.Keys)
 }
 

@@ -2,6 +2,7 @@ package playback
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/base/panics"
@@ -17,9 +18,10 @@ const (
 
 // Playback is a prompt, or music, for one listener. Its methods never block, and are for one goroutine at a time.
 type Playback struct {
-	blocks chan [][]byte
-	block  [][]byte
-	stop   context.CancelFunc
+	blocks    chan [][]byte
+	block     [][]byte
+	stop      context.CancelFunc
+	lacksFile *atomic.Bool
 }
 
 // Next returns the payload of the next 20 ms, which the caller does not change. It is nil while a sound is being loaded.
@@ -38,6 +40,9 @@ func (p *Playback) Next() (payload []byte, over bool) {
 	return payload, false
 }
 
+// LacksFile reports whether a file has been left out.
+func (p *Playback) LacksFile() bool { return p.lacksFile.Load() }
+
 // Stop frees a Playback, which may be nil.
 func (p *Playback) Stop() {
 	if p != nil {
@@ -55,7 +60,9 @@ func (l *Library) Play(prompt media.Prompt, codec media.Codec, skip time.Duratio
 				return
 			}
 			if err != nil {
-				leftOut.Inc()
+				if leftOut.Inc(); kind == media.IsFile {
+					f.lacksFile.Store(true)
+				}
 				l.log.Warn("a sound was left out of a prompt", "tenant", prompt.Tenant, "sound", name, "error", err)
 			}
 		}
@@ -78,15 +85,16 @@ func (l *Library) start(codec media.Codec, fill func(*feed)) *Playback {
 		defer close(f.blocks)
 		panics.Contain(panics.Message, l.log, func() { fill(f) })
 	})
-	return &Playback{blocks: f.blocks, stop: stop}
+	return &Playback{blocks: f.blocks, stop: stop, lacksFile: &f.lacksFile}
 }
 
 // feed is the end of a Playback that makes its frames.
 type feed struct {
-	ctx     context.Context
-	blocks  chan [][]byte
-	encoder encoder
-	skip    int // Frames.
+	ctx       context.Context
+	blocks    chan [][]byte
+	encoder   encoder
+	skip      int // Frames.
+	lacksFile atomic.Bool
 }
 
 func (f *feed) play(c *clip) {

@@ -16,6 +16,7 @@ import (
 type answering struct {
 	spec      media.Spec         // The last that it followed.
 	prompt    *playback.Playback // Nil once the prompt has ended.
+	unplayed  bool               // The prompt that has ended lacked a file.
 	music     *playback.Playback // For an end that has only Opus.
 	listener  *keypad.Listener
 	recording *tape.Recording
@@ -54,7 +55,7 @@ func (r *Relay) followPrompt(s *answering, spec *media.Spec, opens bool) {
 		skip = spec.Prompt.Skipped(media.InstantOf(clock.Now()))
 	}
 	s.prompt.Stop()
-	if s.prompt = nil; spec.Prompt.Number != 0 {
+	if s.prompt, s.unplayed = nil, false; spec.Prompt.Number != 0 {
 		s.prompt = r.library.Play(spec.Prompt, spec.Codecs.Play, skip)
 	}
 }
@@ -127,6 +128,7 @@ func (a *anchor) nextOfPrompt() (payload []byte, prompting bool) {
 	}
 	payload, over := a.answering.prompt.Next()
 	if over {
+		a.answering.unplayed = a.answering.prompt.LacksFile()
 		a.answering.prompt.Stop()
 		a.answering.prompt, a.hasNews, a.urgent = nil, true, true
 	}
@@ -147,7 +149,7 @@ func (a *anchor) overhear(p packet.RTP, now time.Duration) {
 // fill adds to a report, and reports whether the call has to act on that.
 func (s *answering) fill(report *media.Report) bool {
 	if s.prompt == nil {
-		report.Played = s.spec.Prompt.Number
+		report.Played, report.Unplayed = s.spec.Prompt.Number, s.unplayed
 	}
 	if s.listener != nil {
 		report.Keyed = s.listener.Keyed()

@@ -135,6 +135,17 @@ func (e *end) hearsSound() []byte {
 	return payload
 }
 
+func TestAReportSaysThatAFileWasLeftOut(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	x := s.server(withClock)
+	e := s.answered(x, func(spec *media.Spec) { spec.Prompt = promptOf(1, media.File("gone")) })
+	x.reported(t, e.spec.Anchor, func(r media.Report) bool { return r.Played == 1 && r.Unplayed })
+	e.spec.Prompt = promptOf(2, spoken.Beep)
+	e.install()
+	x.reported(t, e.spec.Anchor, func(r media.Report) bool { return r.Played == 2 && !r.Unplayed })
+}
+
 func TestAnHeirResumesAPromptFromItsTime(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

@@ -44,6 +44,7 @@ var ErrFull = errors.New("the disk has no room for sound")
 type Folder struct {
 	dir                 string
 	keepFree            int64
+	statfs              func(string, *unix.Statfs_t) error
 	operations, syncing *semaphore.Weighted
 
 	mu       sync.Mutex
@@ -66,7 +67,7 @@ type Copy struct {
 // Open makes the folder or lists it. keepFree is in bytes, and 0 for the default.
 func Open(dir string, keepFree int64) (*Folder, error) {
 	f := &Folder{
-		dir: dir, keepFree: keepFree, operations: semaphore.NewWeighted(maxOperations), syncing: semaphore.NewWeighted(maxSyncing),
+		dir: dir, keepFree: keepFree, statfs: unix.Statfs, operations: semaphore.NewWeighted(maxOperations), syncing: semaphore.NewWeighted(maxSyncing),
 		files: map[string]Copy{}, unsynced: map[sounds.ID]bool{}, appending: map[chan struct{}]sounds.ID{},
 	}
 	if err := errors.Join(durable.MkdirAll(f.chunksDir(), 0o700), durable.MkdirAll(f.filesDir(), 0o700)); err != nil {
@@ -134,7 +135,7 @@ func (f *Folder) Size() (files int, bytes int64) {
 // room returns how many more bytes may be written, and how many are kept free beyond those.
 func (f *Folder) room() (room, keep int64, _ error) {
 	var stat unix.Statfs_t
-	if err := unix.Statfs(f.dir, &stat); err != nil {
+	if err := f.statfs(f.dir, &stat); err != nil {
 		return 0, 0, err
 	}
 	if keep = f.keepFree; keep == 0 {

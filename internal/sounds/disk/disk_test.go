@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"golang.org/x/sys/unix"
+
 	"stayline/internal/base/durable/durabletest"
 	"stayline/internal/base/nettest"
 	"stayline/internal/sounds"
@@ -85,16 +87,13 @@ func TestARemovalThatWasDecidedEarlierSparesANewCopy(t *testing.T) {
 }
 
 func TestADiskThatChunksHaveFilledTakesTheirFileAndNoOther(t *testing.T) {
-	disk := durabletest.Mount(t)
-	if disk == nil {
-		return
-	}
-	f := open(t, disk.Path+"/sounds", 1)
+	const keepFree = 8 << 20
+	f := open(t, t.TempDir(), keepFree)
 	nettest.Must(t, f.Append(t.Context(), id, sounds.Chunk{Audio: audio}))
-	nettest.Must(t, f.SyncChunks(func() bool { return true }))
-	free, _, err := f.room()
-	nettest.Must(t, err)
-	f.keepFree = free - int64(len(audio))/2
+	f.statfs = func(_ string, stat *unix.Statfs_t) error {
+		stat.Bsize, stat.Bavail = 1, keepFree
+		return nil
+	}
 	if err := f.Put(t.Context(), sounds.NewFile(sounds.ID{Call: id.Call, Take: 1}, audio), audio); !errors.Is(err, ErrFull) {
 		t.Errorf("a file without chunks gets %v", err)
 	}

@@ -98,8 +98,8 @@ func (r *repairer) round(ctx context.Context) error {
 	if folder == nil {
 		return nil
 	}
-	began, rest := time.Now(), chore.Share(ctx, 10)
 	now := sight{folder, folder.Version(), r.changes(ctx), r.checks.last()}
+	began, rest := time.Now(), chore.Share(ctx, 10) // A removal waits for a round that began after the check that it has seen.
 	if now == r.last && (r.retryAt.IsZero() || began.Before(r.retryAt)) {
 		return nil
 	}

@@ -62,6 +62,8 @@ type Server struct {
 	MixersFull bool `cbor:"150,keyasint,omitzero" level:"2"`
 	// Unrouted names a family of service addresses, "IPv4" or "IPv6", for which it has no BGP session.
 	Unrouted string `cbor:"160,keyasint,omitzero" level:"2"`
+	// NoStandby says that it cannot relay for an address which it does not hold.
+	NoStandby bool `cbor:"184,keyasint,omitzero" level:"3"`
 	// Tries, while its ends are silent, counts the holders in a row that have found them so.
 	Tries uint8          `cbor:"183,keyasint,omitzero" level:"2"`
 	Rev   store.Revision `cbor:"-"`

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/address"
+	"stayline/internal/cluster/gate"
 	"stayline/internal/media/relay"
 	"stayline/internal/server/health"
 )
@@ -27,7 +28,8 @@ func (in *incarnation) Expect(ip netip.Addr) {
 func (in *incarnation) Hold(held cluster.Address) {
 	in.registrarLoop.Post(func() { in.registrar.Hold(held) }) // Ahead of the REGISTERs that come with connections.
 	in.lampLoop.Post(func() { in.lamps.Hold(held) })
-	if held.From != 0 { // The announcement need not wait for the kernel to have the address.
+	_ = in.gate.Keep(held.IP) // openAddress tries again, and reports a failure.
+	if held.From != 0 {       // The announcement need not wait for the kernel to have the address.
 		in.relay.Expect(held.IP)
 		in.mover.Expect(held.IP, held.Epoch)
 	}
@@ -41,7 +43,7 @@ func (in *incarnation) Hold(held cluster.Address) {
 // openAddress is safe to repeat.
 func (in *incarnation) openAddress(held cluster.Address) error {
 	// A connection cannot be adopted without a route to its phone. The attempt would end it, where the next holder can go on.
-	err := cmp.Or(in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.device.Fault())
+	err := cmp.Or(in.gate.Keep(held.IP), in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.device.Fault())
 	if err == nil {
 		err = in.transport.Hold(held)
 	}
@@ -75,7 +77,7 @@ func (in *incarnation) Routed(ip netip.Addr) bool {
 // openMover ends the incarnation when its interface is deleted, since its sockets and filters are bound to that.
 func (in *incarnation) openMover() (err error) {
 	n := in.node
-	settings := address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Routers: n.routers, Leash: n.page.Leash, OnRestored: onAddressRestored, Log: n.log}
+	settings := address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Routers: n.routers, Leash: n.page.Leash, Tether: n.page.Tether, OnRestored: onAddressRestored, Log: n.log}
 	settings.Giving = func(ip netip.Addr) bool { // Its first call follows a Hold, and so the join.
 		stored := n.view.Load().Addresses[ip]
 		return stored.Holder == in.self.Incarnation || stored.Giver == in.self.Incarnation
@@ -127,7 +129,11 @@ func (in *incarnation) Missing(ip netip.Addr) (from, to time.Time) { return in.m
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	delete(in.unopened, ip)
 	in.trunks.Release(ip)
-	in.transport.Release(ip)
+	if next, known := in.view.Servers[heir]; known && next.Draws(in.view.Addresses[ip]) {
+		in.transport.Release(ip)
+	} else {
+		in.transport.Retire(ip)
+	}
 	in.relay.Release(ip, heir)
 	in.mover.Release(ip)
 	in.registrarLoop.Post(func() { in.registrar.Release(ip) })
@@ -138,14 +144,18 @@ func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 type drawingAhead struct {
 	address.Ahead
 	relay *relay.Relay
+	gate  *gate.Keeper
 }
 
 func (in *incarnation) network() drawingAhead {
 	ahead, _ := in.mover.(address.Ahead) // The other modes have no slow moves.
-	return drawingAhead{ahead, in.relay}
+	return drawingAhead{ahead, in.relay, in.gate}
 }
 
 func (d drawingAhead) Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress {
+	if d.gate.Keep(ip) != nil { // An old loan would stop the announcements.
+		return cluster.Failing
+	}
 	d.relay.Expect(ip)
 	return d.Ahead.Draw(ip, epoch)
 }

@@ -34,6 +34,7 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 		OnDialledLost: func(flow sip.Flow) { in.loop.Post(func() { in.trunks.ConnectionLost(flow) }) },
 		IsCarrier:     func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },
 		Level:         func() level.Level { return in.node.view.Load().Level },
+		Unserved:      func(ip netip.Addr) bool { return in.mover.Fault(ip) != nil },
 		Listens:       in.carrierListens,
 		// It goes by the address and not by this node's mode: a holder that sent without marks would leave stale ones behind.
 		Backups: func(ctx context.Context, address cluster.Address) transport.Backup {

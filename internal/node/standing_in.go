@@ -18,9 +18,12 @@ func (in *incarnation) CanStandIn() bool {
 
 // StandIn implements standby.Service. The address is drawn under the epoch that its heir will have, so a Hold goes on from there.
 func (in *incarnation) StandIn(ip netip.Addr, epoch ident.Epoch, until clock.Boot) error {
-	err := in.relay.StandIn(ip, until)
+	until, err := in.gate.Borrow(ip, until)
 	if err == nil {
-		in.network().Ahead.Draw(ip, epoch+1)
+		err = in.relay.StandIn(ip, until)
+	}
+	if err == nil {
+		in.network().StandIn(ip, epoch+1)
 	}
 	return err
 }

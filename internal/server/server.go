@@ -92,7 +92,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	loop.Every(cfg.Loop, health.WakeEvery, s.outages.NoticeStall)
 	loop.Every(cfg.Loop, router.RouteLifetime, s.routes.ForgetIdle)
 	loop.Every(cfg.Loop, router.DetourAfter, s.router.Detour)
-	loop.Every(cfg.Loop, holder.PatienceStep, s.mover.ForgetInvites)
+	loop.Every(cfg.Loop, holder.ForgetEvery, s.mover.ForgetInvites)
 	if cfg.Move.Slow() {
 		loop.Every(cfg.Loop, holder.InviteEvery, s.invites.Check)
 	}
@@ -127,6 +127,7 @@ func (s *Server) wire(cfg Config) {
 	s.routes = router.NewRoutes(env)
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
 	s.entry = &health.Entry{Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Located: cfg.Self, Raise: cfg.Raise}
+	s.entry.NoStandby = !cfg.Addresses.CanStandIn()
 	service := waryService{cfg.Addresses, s.outages}
 	effects := takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,

@@ -106,3 +106,5 @@ func TestNoAddressIsAnnouncedAheadOfItsWriteJustAfterAStartOrAnOutage(t *testing
 		}
 	}
 }
+
+func (noAddresses) CanStandIn() bool { return false }

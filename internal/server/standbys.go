@@ -71,7 +71,7 @@ func (c copiedConnections) HeldUpSince(flow sip.Flow, callID string, at time.Tim
 
 func (c copiedConnections) Leave(ip netip.Addr, done func()) {
 	leave := func() { c.server.copies.Leave(ip, done) }
-	if c.connections == nil {
+	if c.connections == nil || c.server.env.View.Leaving(ip) { // Connections that no heir can adopt stay, to be reset.
 		leave()
 		return
 	}

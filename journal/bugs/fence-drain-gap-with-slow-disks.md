@@ -1,11 +1,15 @@
-# While the members' disks are slow, a drain silences calls for over a second, though a crash of the same server costs only 0.2 s
+# A drain with slow disks silenced calls for over a second
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested takeovers and had written none of it.
 
-**How it showed:** the call is silent for 1.2 s. In a run by hand with syncs of 1.5 s and more calls it was 2.1 s.
+**How it showed.** While a sync took 2 s, a drain left a gap of 1.2 s. It is now 49 ms.
 
-**Cause, as read in the code:** probably that Addresses.give releases the address, and its standbys' copies, before the write that hands it over (internal/server/holder/addresses.go). The old holder relays for 1 s more, and the heir begins only after that write. An address goes home only after a quick write, but a drain has no such rule.
+**Cause.** An address is released before the write that moves it, and its last holder relayed for only 1 s from the release. It cannot simply wait until it sees the write, since it may never see it.
 
-**Test.** [The script](../../test/repro/fence-drain-gap-with-slow-disks) has the steps, and is expected to fail.
+**Fix.** The last holder asks the heir every 20 ms whether the address has yet to come, and counts its second from the last question that was affirmed. So it still stops within 1 s of the heir's start. A write that has to be repeated keeps to the same heir while that takes work, or the answer would mean nothing. This needs level 3.
+
+**Test.** `TestAudioFlowsForAsLongAsTheWriteOfAMoveTakesAndNoLonger`.
+
+**Cost.** One small packet each way every 20 ms during a move. Signalling on the address still waits for the write.

@@ -1,11 +1,15 @@
-# A drain with fixed addresses drops the only ringing call after 6 s, where the promise gives it 20
+# A drain dropped the only ringing call after 6 s
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested takeovers and had written none of it.
 
-**How it showed:** the address has left a after about 6 s. The answer reaches nobody, and the call fails.
+**How it showed.** With `fixed` addresses, a call that was answered 8.5 s into a drain failed, though P2 gives it 20 s.
 
-**Cause, as read in the code:** Mover.Lull lets the address go once no more INVITEs are open than it has waited steps of 6 s, so one call gets 6 s and two get 12 (internal/server/holder/ringing.go).
+**Cause.** A move accepted cutting one more INVITE for each 6 s that it had waited.
 
-**Test.** [The script](../../test/repro/fence-fixed-drain-drops-ringing-call-early) has the steps, and is expected to fail.
+**Fix.** It waits for 20 s unless it would cut none.
+
+**Test.** `TestADrainWaitsItsWholeTimeForOneCallThatItWouldDrop`.
+
+**Cost.** A fairly busy address takes the whole 20 s more often, and may then cut more calls than it would have in an earlier lull.

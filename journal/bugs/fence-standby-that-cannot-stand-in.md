@@ -1,11 +1,15 @@
-# A server with the audio engine `sockets` is chosen as a standby though it cannot be one, so an address has none while another server could
+# A server that could not stand in was chosen as a standby
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested takeovers and had written none of it.
 
-**How it showed:** nobody stands in, and the call is silent for seconds, until the fence is written. In the control the silence is about 0.2 s.
+**How it showed.** With one server on the engine `sockets` and syncs of 2 s, a crash cost 2.7 to 6.3 s of silence. It now costs 0.16 s.
 
-**Cause, as read in the code:** Plan.Standbys does not know a server's engine (internal/server/plan/standbys.go). Keeper.Take ignores each offer, and Holder.staff offers the copy to the same server again (internal/server/standby).
+**Cause.** The plan did not know a server's engine.
 
-**Test.** [The script](../../test/repro/fence-standby-that-cannot-stand-in) has the steps, and is expected to fail.
+**Fix.** From level 3, a server publishes that it cannot be a standby, and the plan passes it over.
+
+**Test.** `TestAServerThatCannotStandInIsNoStandby`.
+
+**Cost.** One more field in a server's entry.

@@ -1,15 +1,17 @@
-# A site's drain leaves connections dead
+# A site's drain dropped its phones' connections without a word
 
-**Open.**
+**Fixed.**
 
-**Who found it.** A model that tested the cluster under faults, with `test/repro/sites-drain-leaves-connections-dead`.
+**Who found it.** A model that tested sites and had written none of it.
 
-**How it showed.** The phones get no reset, and calls to them get 480.
+**How it showed.** After the drain of a site with a subnet of its own, phones on TCP and TLS had had no reset. They did not go to the other site, and calls to them got 480.
 
-**Cause.** `handAddress` asks only whether the address is fixed, but that is not all of it.
+**Cause.** The connections of every floating address were left in silence for its heir, even for one that could not draw it.
 
-**Tried.** Leaving out `Connections.Leave` for an heir that cannot draw the address changed nothing in the script, and was taken back. The transport probably releases every floating address in silence.
+**Fix.** They are reset if the heir cannot draw the address, or if the address is retired. Such a drain also waits for calls that ring, as with `fixed` addresses.
 
-**Test.** Only the script.
+**What failed.** Leaving out the connections' last checkpoints changed nothing by itself, since the transport closed them in silence all the same.
 
-**Cost.** None.
+**Test.** `TestAnAddressWithoutAnHeirResetsItsConnections` and `TestADrainWaitsItsWholeTimeForOneCallThatItWouldDrop`.
+
+**Cost.** All those phones reconnect at once, and the drain can take 20 s longer.

@@ -156,6 +156,7 @@ func (e *Evidence) UsedDialog(a Arrival) {
 // heard takes what the end's anchor has had. A caller with early media talks to the callee from the answer on, whether or
 // not the 200 has reached it, but not in an outage, nor before that is known to have left.
 func (e *Evidence) heard(h hearing) {
+	raise(&e.DeafUntil, h.since)
 	first := h.first
 	if e.Answer.EarlyMedia && first.Before(e.Answer.Given) {
 		first = txn.Latest(e.Answer.Given, e.Back())

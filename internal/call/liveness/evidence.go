@@ -52,6 +52,9 @@ type Evidence struct {
 	// ByeAt falls. Its BYE first came then. It is zero at an heir that was not told.
 	ByeAt time.Time `level:"2"`
 
+	// DeafUntil rises. Its anchor may have missed its audio until then.
+	DeafUntil time.Time `level:"3"`
+
 	// These rise. Each is when the last request was made that
 	echoed  time.Time // was OPTIONS and got a 200,
 	crossed time.Time // showed that signalling works both ways,

@@ -31,6 +31,7 @@ type Stored struct {
 	Flowing     bool      `cbor:"7,keyasint,omitempty"`
 	FlowedUntil time.Time `cbor:"8,keyasint,omitzero"`
 	StoppedAt   time.Time `cbor:"12,keyasint,omitzero"`
+	DeafUntil   time.Time `cbor:"146,keyasint,omitzero" level:"3"` // Only if that leaves the stop without a witness.
 	Pauses      bool      `cbor:"13,keyasint,omitempty"`
 
 	Unanswered   Request        `cbor:"15,keyasint,omitzero"`
@@ -83,6 +84,9 @@ func (w *Watch) store() *Stored {
 	}
 	if w.Reinvited.Sub(s.Seen) > closeEnough {
 		s.Reinvited = w.Reinvited
+	}
+	if !s.StoppedAt.IsZero() && !w.audio.latest.witnessed(s.StoppedAt) {
+		s.DeafUntil = w.DeafUntil
 	}
 	if !lost.at.IsZero() {
 		s.Touch = max(s.Touch, Interrupted)
@@ -158,6 +162,6 @@ func (s *Stored) restoreAudio(e *Evidence) {
 		e.audio.latest.flowing = true
 	default:
 		// Its holder is known to have been listening only if no fault has come since.
-		e.audio.latest = hearing{last: s.StoppedAt, since: s.Back}
+		e.DeafUntil, e.audio.latest = s.DeafUntil, hearing{last: s.StoppedAt, since: txn.Latest(s.Back, s.DeafUntil)}
 	}
 }

@@ -25,7 +25,7 @@ type Mover interface {
 	Hold(ip netip.Addr, epoch ident.Epoch) error
 	// Drawn reports whether the network delivers a held address here: a packet has come, or it was told and has had its time.
 	Drawn(ip netip.Addr) bool
-	// Missing returns the last time in which an address was off its interface while it was held. That has no end while it lasts.
+	// Missing returns the last time in which an address was off its interface, or had no BGP session, while it was held. That has no end while it lasts.
 	Missing(ip netip.Addr) (from, to time.Time)
 	// Fault says why a held address is not served. It is nil while the first attempt at each step is under way.
 	Fault(ip netip.Addr) error
@@ -42,6 +42,8 @@ type Ahead interface {
 	// Draw asks the network for an address that will be held under the epoch, unless that has been done. The machine
 	// does not answer for it. It goes on asking until Abandon, or through the Hold.
 	Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress
+	// StandIn is Draw for a standby, which also answers the neighbours that ask for the address.
+	StandIn(ip netip.Addr, epoch ident.Epoch)
 	Abandon(ip netip.Addr)
 	// Yield stops asking for a held address, which is still served. It refuses while a request may be under way.
 	Yield(ip netip.Addr) bool
@@ -68,6 +70,8 @@ type Config struct {
 	Routers Routers // For the bgp mode.
 	// Leash, if set, changes a run of the hook so that it acts only under the lease, even if this process is stopped.
 	Leash func(*exec.Cmd)
+	// Tether, if set, changes one so that it ends with this process.
+	Tether func(*exec.Cmd)
 	// OnRestored, if set, is called, from any goroutine, when a held address was missing from the interface and has been put back.
 	OnRestored func(ip netip.Addr)
 	// Giving, if set, reports whether a released address has yet to be drawn by its heir. It lingers for as long.

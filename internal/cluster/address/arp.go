@@ -58,7 +58,8 @@ func newARP(c Config) (Mover, error) {
 	}
 	f.closed = func() { _ = conn.Close() }
 	f.expected = func(ip netip.Addr, _ ident.Epoch) { _ = announce(conn, c.Link.hardwareAddr(), ip) } // Hold announces it again.
-	f.attract = announcer{f, conn, c.Link}.hold
+	a := announcer{f, conn, c.Link}
+	f.attract, f.answer = a.hold, func(d *draw) { a.answerNeighbours(link, d) }
 	return f, nil
 }
 
@@ -105,25 +106,34 @@ func (a announcer) hold(d *draw) {
 // announce sends an ARP request for the address from the address itself (RFC 5227 §2.3).
 func announce(conn *packet.Conn, own net.HardwareAddr, ip netip.Addr) error {
 	if ip.Is6() {
-		return advertise(conn, own, ip)
+		return advertise(conn, own, ip, allNodes)
 	}
-	request, err := arp.NewPacket(arp.OperationRequest, own, ip, make(net.HardwareAddr, len(own)), ip)
+	return sendARP(conn, arp.OperationRequest, station{ip, own}, station{ip, make(net.HardwareAddr, len(own))}, broadcast)
+}
+
+func sendARP(conn *packet.Conn, operation arp.Operation, sender, target station, to net.HardwareAddr) error {
+	message, err := arp.NewPacket(operation, sender.hardware, sender.ip, target.hardware, target.ip)
 	if err != nil {
 		return err
 	}
-	body, err := request.MarshalBinary()
+	body, err := message.MarshalBinary()
 	if err != nil {
 		return err
 	}
-	_, err = conn.WriteTo(body, &packet.Addr{HardwareAddr: broadcast})
+	_, err = conn.WriteTo(body, &packet.Addr{HardwareAddr: to})
 	return err
 }
 
-// advertise sends all nodes an advertisement that overrides what they know of the address (RFC 4861 §7.2.6).
-func advertise(conn *packet.Conn, own net.HardwareAddr, ip netip.Addr) error {
-	const advertisement, override, targetLinkAddress, onLinkOnly = 136, 0x20, 2, 255
+// advertise sends an advertisement that overrides what its receivers know of the address (RFC 4861 §7.2.4 and §7.2.6).
+func advertise(conn *packet.Conn, own net.HardwareAddr, ip netip.Addr, to station) error {
+	const advertisement, solicited, override, targetLinkAddress = 136, 0x40, 0x20, 2
 	message := slices.Concat([]byte{advertisement, 4: override, 7: 0}, ip.AsSlice(), []byte{targetLinkAddress, 1}, own)
-	body := inet.Header{From: ip, To: netip.IPv6LinkLocalAllNodes(), Protocol: unix.IPPROTO_ICMPV6, HopLimit: onLinkOnly}.Packet(message)
+	if !to.ip.IsMulticast() {
+		message[4] |= solicited
+	}
+	body := inet.Header{From: ip, To: to.ip, Protocol: unix.IPPROTO_ICMPV6, HopLimit: onLinkOnly}.Packet(message)
+	var hardware [8]byte
+	copy(hardware[:], to.hardware)
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return err
@@ -135,7 +145,7 @@ func advertise(conn *packet.Conn, own net.HardwareAddr, ip netip.Addr) error {
 			return err
 		}
 		return unix.Sendto(fd, body, 0, &unix.SockaddrLinklayer{
-			Ifindex: bound.(*unix.SockaddrLinklayer).Ifindex, Halen: 6, Addr: [8]byte{0x33, 0x33, 5: 1},
+			Ifindex: bound.(*unix.SockaddrLinklayer).Ifindex, Halen: 6, Addr: hardware,
 			Protocol: binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_IPV6)),
 		})
 	})

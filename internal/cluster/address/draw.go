@@ -3,6 +3,7 @@ package address
 import (
 	"context"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,9 @@ type draw struct {
 	epoch ident.Epoch
 	held  chan struct{} // Closed once this server holds the address.
 	done  chan struct{} // Closed once it asks no more.
+
+	answering sync.Once
+	routed    presence // Of a session that carries it, where there are any.
 
 	asking  outcome
 	toldAt  atomic.Pointer[time.Time] // When the first request that succeeded was begun.
@@ -92,6 +96,9 @@ func (f *floating) Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress {
 	case f.stopped:
 		return cluster.Failing
 	case d == nil:
+		if before := f.tenures[ip]; before != nil && before.ctx.Err() != nil {
+			before.wantBack()
+		}
 		d = f.fetch(ip, epoch, false)
 	}
 	switch f.ahead[ip] = d; {
@@ -105,6 +112,16 @@ func (f *floating) Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress {
 		return cluster.Due
 	}
 	return cluster.Travelling
+}
+
+// StandIn implements Ahead.
+func (f *floating) StandIn(ip netip.Addr, epoch ident.Epoch) {
+	f.Draw(ip, epoch)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := f.ahead[ip]; d != nil && f.answer != nil && !f.stopped {
+		d.answering.Do(func() { f.running.Go(func() { f.answer(d) }) })
+	}
 }
 
 // takeAhead returns the draw that went ahead of an epoch, if there is one, and stops that of any other.

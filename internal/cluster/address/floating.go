@@ -47,13 +47,15 @@ type floating struct {
 	device    *device     // Nil if the addresses are not put on an interface.
 	// attract draws the address's traffic to this machine. It runs until the draw's ctx ends.
 	attract func(d *draw)
+	// answer, if set, answers the neighbours for an address that is on no interface, until it is held or the draw ends.
+	answer func(d *draw)
 	// unfit says why nothing can be drawn here, whatever was drawn before.
 	unfit func() error
 	// unrouted says the same of one address's family.
 	unrouted func(ip netip.Addr) error
 	// expected, released and closed may be nil.
 	expected func(ip netip.Addr, epoch ident.Epoch)
-	released func(ip netip.Addr, epoch ident.Epoch)
+	released func(t *tenure)
 	closed   func()
 
 	running sync.WaitGroup
@@ -69,12 +71,15 @@ type tenure struct {
 	// ctx ends with the holding, and stay when the address may linger no longer; that ends ctx too.
 	ctx, stay  context.Context
 	end, leave context.CancelFunc
-	done       chan struct{}
-	ip         netip.Addr
-	epoch      ident.Epoch
-	adding     outcome       // Of the last attempt to have the address on the interface.
-	removed    chan struct{} // Says that the address may have left the interface.
-	presence   presence
+	// unwanted ends when the address is asked for again.
+	unwanted context.Context
+	wantBack context.CancelFunc
+	done     chan struct{}
+	ip       netip.Addr
+	epoch    ident.Epoch
+	adding   outcome       // Of the last attempt to have the address on the interface.
+	removed  chan struct{} // Says that the address may have left the interface.
+	presence presence
 
 	// These two are under floating.mu. draw is nil until the address is on the interface, and endYield unless it is yielded.
 	draw     *draw
@@ -144,7 +149,10 @@ func (f *floating) Hold(ip netip.Addr, epoch ident.Epoch) error {
 	}
 	t.stay, t.leave = context.WithCancel(context.Background())
 	t.ctx, t.end = context.WithCancel(t.stay)
-	f.tenures[ip] = t
+	t.unwanted, t.wantBack = context.WithCancel(context.Background())
+	if f.tenures[ip] = t; before != nil {
+		before.wantBack()
+	}
 	f.running.Go(func() {
 		defer close(t.done)
 		if before != nil {
@@ -165,10 +173,14 @@ func (f *floating) Drawn(ip netip.Addr) bool {
 func (f *floating) Missing(ip netip.Addr) (from, to time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if t := f.tenures[ip]; t != nil {
+	switch t := f.tenures[ip]; {
+	case t == nil:
+		return from, to
+	case t.draw != nil && t.draw.routed.missedAfter(&t.presence):
+		return t.draw.routed.missing()
+	default:
 		return t.presence.missing()
 	}
-	return from, to
 }
 
 func (f *floating) Fault(ip netip.Addr) error {
@@ -247,7 +259,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 		f.retry(limit, "remove", ip, &t.adding, func() error { return f.device.remove(ip) })
 	}
 	if f.released != nil {
-		f.released(ip, t.epoch)
+		f.released(t)
 	}
 }
 

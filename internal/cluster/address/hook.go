@@ -14,7 +14,6 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
-	"stayline/internal/base/ident"
 )
 
 const (
@@ -34,9 +33,9 @@ var errLeaseLost = errors.New("the lease ran out")
 // hook runs the operator's program as `PROGRAM ARGS... hold|release IP`.
 type hook struct {
 	*floating
-	command []string
-	timeout time.Duration
-	leash   func(*exec.Cmd)
+	command       []string
+	timeout       time.Duration
+	leash, tether func(*exec.Cmd)
 }
 
 func newHook(c Config) (Mover, error) {
@@ -50,7 +49,7 @@ func newHook(c Config) (Mover, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := hook{floating: f, command: c.Hook, leash: c.Leash, timeout: cmp.Or(c.HookTimeout, hookTimeout(f.move))}
+	h := hook{floating: f, command: c.Hook, leash: c.Leash, tether: c.Tether, timeout: cmp.Or(c.HookTimeout, hookTimeout(f.move))}
 	f.attract, f.released = h.hold, h.release
 	return f, nil
 }
@@ -86,16 +85,10 @@ func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
 	return err
 }
 
-// release is tried once: the next holder's hook is what moves the address. One that is back already must stay.
-func (h hook) release(ip netip.Addr, epoch ident.Epoch) {
-	h.mu.Lock()
-	back := h.tenures[ip].epoch != epoch && !h.stopped
-	h.mu.Unlock()
-	if back {
-		return
-	}
-	if err := h.run(context.Background(), "release", ip, nil); err != nil {
-		h.failed("release", ip, err)
+// release is tried once: the next holder's hook is what moves the address. One that is wanted back must stay, and must not wait.
+func (h hook) release(t *tenure) {
+	if err := h.run(t.unwanted, "release", t.ip, h.tether); err != nil && t.unwanted.Err() == nil {
+		h.failed("release", t.ip, err)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// presence knows when a held address was last off its interface.
+// presence knows when a held address was last off its interface, or without a route.
 type presence struct {
 	mu sync.Mutex
 	// seenAt is when the address was last known to be there. It is zero unless the address is being kept.
@@ -71,4 +71,11 @@ func (p *presence) missing() (from, to time.Time) {
 		return p.goneAt, time.Time{}
 	}
 	return p.from, p.to
+}
+
+// missedAfter reports whether the last absence outlasts another's last.
+func (p *presence) missedAfter(other *presence) bool {
+	from, to := p.missing()
+	otherFrom, otherTo := other.missing()
+	return !from.IsZero() && (otherFrom.IsZero() || !otherTo.IsZero() && (to.IsZero() || to.After(otherTo)))
 }

@@ -60,7 +60,7 @@ func newRouted(c Config) (Mover, error) {
 		return nil
 	}
 	// The route goes only after the address has lingered, so a planned move never leaves the routers without one.
-	f.released = func(ip netip.Addr, epoch ident.Epoch) { r.withdraw(ip, heldRank(epoch)) }
+	f.released = func(t *tenure) { r.withdraw(t.ip, heldRank(t.epoch)) }
 	return f, nil
 }
 
@@ -74,9 +74,21 @@ func (r routes) hold(d *draw) {
 	select {
 	case <-d.held:
 		r.announce(d, heldRank(d.epoch))
-		<-d.ctx.Done()
+		r.watchSessions(d)
 	case <-d.ctx.Done():
 	}
+}
+
+// watchSessions notes when no router has the address, until the draw ends.
+func (r routes) watchSessions(d *draw) {
+	for ; d.ctx.Err() == nil; clock.Pause(d.ctx, watchEvery) {
+		if now := clock.Now(); r.routers.Carry(d.ip) {
+			d.routed.found(now, now)
+		} else {
+			d.routed.foundGone()
+		}
+	}
+	d.routed.end(clock.Now())
 }
 
 func (r routes) announce(d *draw, rank bgp.Rank) {

@@ -35,8 +35,8 @@ var (
 // family is the part of the ruleset that each version of IP has for itself.
 type family struct {
 	header
-	addresses, resetting *nftables.Set
-	acks                 ackRules
+	addresses, resetting, borrowed *nftables.Set
+	acks                           ackRules
 }
 
 func newFamily(table *nftables.Table, h header) family {
@@ -44,6 +44,10 @@ func newFamily(table *nftables.Table, h header) family {
 		header: h, acks: newACKRules(table.Name, h),
 		addresses: &nftables.Set{Table: table, Name: "addresses" + h.suffix, IsMap: true, KeyType: h.address, DataType: nftables.TypeMark},
 		resetting: &nftables.Set{Table: table, Name: "resetting" + h.suffix, HasTimeout: true, KeyType: h.address},
+		borrowed: &nftables.Set{
+			Table: table, Name: "borrowed" + h.suffix, IsMap: true, HasTimeout: true, Concatenation: true,
+			KeyType: nftables.MustConcatSetType(nftables.TypeMark, h.address), DataType: nftables.TypeMark,
+		},
 	}
 }
 

@@ -52,13 +52,15 @@ type Keeper struct {
 	jobs chan func()
 	kept chan struct{} // Closed when keep has returned.
 
+	borrowed sync.Map // The addresses that Borrow has limited, as keys.
+
 	mu     sync.Mutex
 	kernel *kernel // Nil if unavailable.
 }
 
 // New returns a gate, which the kernel enforces too unless Unavailable says otherwise. Close frees it.
 func New(config Config) *Keeper {
-	k := &Keeper{config: config, mark: markTag | max(1, rand.Uint32()&^markMask), until: cmp.Or(config.Until, new(atomic.Int64))}
+	k := &Keeper{config: config, mark: newMark(), until: cmp.Or(config.Until, new(atomic.Int64))}
 	k.jobs, k.doubts, k.stop, k.kept = make(chan func(), 1), make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
 	k.close = sync.OnceValue(k.shut)
 	k.until.Store(0)
@@ -76,6 +78,8 @@ func New(config Config) *Keeper {
 	k.done.Go(k.inspect)
 	return k
 }
+
+func newMark() uint32 { return markTag | max(1, rand.Uint32()&^markMask) }
 
 func explain(err error) error {
 	if errors.Is(err, unix.EPERM) {

@@ -144,7 +144,7 @@ func TestEachConditionHoldsAlone(t *testing.T) {
 			return k.kernel.commit(func() error {
 				wall, now := time.Duration(time.Now().UnixNano()), clock.BootNow()
 				time.Sleep(late)
-				return k.kernel.allow(wall+step, now, span)
+				return k.kernel.allow(&k.kernel.deadline, wall+step, now, span)
 			})
 		}))
 	}

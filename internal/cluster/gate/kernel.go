@@ -37,15 +37,20 @@ func (l link) chain() string { return "egress-" + l.name }
 // kernel is one incarnation's part of the table. It is for one goroutine at a time.
 type kernel struct {
 	ruleset
-	mark     []byte
+	deadline
 	extra    string // An interface that is covered even without an address.
 	links    []link
 	installs int
 	guarded  map[netip.Addr][]byte // The mark that each address has been given.
+	loans    map[netip.Addr]*loan
 
 	conn   *nftables.Conn // Nil until needed, and after a failure.
 	socket *netlink.Conn
+}
 
+// deadline is what the kernel has been told of one mark.
+type deadline struct {
+	mark     []byte
 	nextSlot time.Duration // Since 1970: the first slot not yet added.
 	offset   time.Duration // The wall clock less the boot clock, when slots were last added.
 }
@@ -66,7 +71,7 @@ func sinceTick() time.Duration {
 }
 
 func newKernel(mark uint32, extra string) *kernel {
-	return &kernel{ruleset: newRuleset(), mark: markBytes(mark), extra: extra, guarded: map[netip.Addr][]byte{}}
+	return &kernel{ruleset: newRuleset(), deadline: deadline{mark: markBytes(mark)}, extra: extra, guarded: map[netip.Addr][]byte{}, loans: map[netip.Addr]*loan{}}
 }
 
 // egressLinks lists the interfaces by which a packet for an end may leave.
@@ -105,7 +110,7 @@ func (k *kernel) cover(links []link) (mended bool, err error) {
 // intact reports whether the chains have rules, and the addresses their guards.
 func (k *kernel) intact() bool {
 	return k.commit(func() error {
-		chains := []*nftables.Chain{k.v4.acks.chain, k.v6.acks.chain, {Table: k.table, Name: gateChain}}
+		chains := []*nftables.Chain{k.v4.acks.chain, k.v6.acks.chain, {Table: k.table, Name: gateChain}, {Table: k.table, Name: loansChain}}
 		for _, l := range k.links {
 			chains = append(chains, &nftables.Chain{Table: k.table, Name: l.chain()})
 		}
@@ -141,6 +146,10 @@ func (k *kernel) reinstall() error {
 		for ip, mark := range k.guarded {
 			err = errors.Join(err, k.replace(k.familyOf(ip).addresses, nftables.SetElement{Key: ip.AsSlice(), Val: mark}))
 		}
+		for ip, l := range k.loans {
+			l.offset, l.until = 0, 0
+			err = errors.Join(err, k.noteBorrowed(ip))
+		}
 		return err
 	})
 	if err == nil {
@@ -152,27 +161,32 @@ func (k *kernel) reinstall() error {
 
 // extend returns until when the kernel is sure to let packets pass.
 func (k *kernel) extend(until clock.Boot) (clock.Boot, error) {
-	return until.Add(-max(slot, tick)), k.change(func() error {
-		// In this order, a pause between the two readings makes the deadline earlier.
-		wall, now := time.Duration(time.Now().UnixNano()), clock.BootNow()
-		return k.allow(wall, now, min(until.Sub(now), furthest))
-	})
+	return surelyBefore(until), k.change(func() error { return k.allowUntil(&k.deadline, until) })
+}
+
+// surelyBefore allows for the kernel's rounding.
+func surelyBefore(until clock.Boot) clock.Boot { return until.Add(-max(slot, tick)) }
+
+func (k *kernel) allowUntil(d *deadline, until clock.Boot) error {
+	// In this order, a pause between the two readings makes the deadline earlier.
+	wall, now := time.Duration(time.Now().UnixNano()), clock.BootNow()
+	return k.allow(d, wall, now, min(until.Sub(now), furthest))
 }
 
 // allow queues both conditions, for the span from the moment at which the clocks read wall and now.
-func (k *kernel) allow(wall time.Duration, now clock.Boot, span time.Duration) error {
+func (k *kernel) allow(d *deadline, wall time.Duration, now clock.Boot, span time.Duration) error {
 	if span <= 0 {
 		return nil
 	}
 	offset := wall - time.Duration(now)
-	stepped := (offset - k.offset).Abs() > slot
-	k.offset = offset
-	if current := wall &^ (slot - 1); stepped || k.nextSlot < current {
-		k.nextSlot = current
+	stepped := (offset - d.offset).Abs() > slot
+	d.offset = offset
+	if current := wall &^ (slot - 1); stepped || d.nextSlot < current {
+		d.nextSlot = current
 	}
 	var slots []nftables.SetElement
-	for ; k.nextSlot+slot <= wall+span; k.nextSlot += slot {
-		key := binary.NativeEndian.AppendUint64(slices.Clip(k.mark), uint64(k.nextSlot))
+	for ; d.nextSlot+slot <= wall+span; d.nextSlot += slot {
+		key := binary.NativeEndian.AppendUint64(slices.Clip(d.mark), uint64(d.nextSlot))
 		slots = append(slots, nftables.SetElement{Key: key, Timeout: span + slotLinger})
 	}
 	var err error
@@ -184,7 +198,7 @@ func (k *kernel) allow(wall time.Duration, now clock.Boot, span time.Duration) e
 		err = k.conn.SetAddElements(k.slots, slots)
 	}
 	// The kernel counts whole ticks from the last one, and rounds down.
-	return errors.Join(err, k.replace(k.leased, nftables.SetElement{Key: k.mark, Timeout: max(span+sinceTick(), tick+time.Millisecond)}))
+	return errors.Join(err, k.replace(k.leased, nftables.SetElement{Key: d.mark, Timeout: max(span+sinceTick(), tick+time.Millisecond)}))
 }
 
 // bar outweighs any extension, even by a process that does not know of it.

@@ -17,6 +17,7 @@ import (
 //
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           drop audio whose stamp is not @fresh (freshness.go)
+//	                      drop what comes from a borrowed address after its loan (loans.go)
 //	                      for UDP over IPv4, which is nearly every packet, the rule on @slots below
 //	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN, unless it is in @resetting
 //	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
@@ -38,6 +39,9 @@ const (
 )
 
 const gateChain = "gate"
+
+// arpSourceAt is where an ARP packet has its sender's address.
+const arpSourceAt = 14
 
 // slot is the step of the wall-clock deadline, about 2 ms. A power of two, so that a mask rounds to it.
 const slot time.Duration = 1 << 21
@@ -75,7 +79,7 @@ func newRuleset() ruleset {
 // install queues everything that makes the table. It leaves the elements of other nodes as they are.
 func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	conn.AddTable(r.table)
-	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.v4.addresses, r.v4.resetting, r.v6.addresses, r.v6.resetting} {
+	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.v4.addresses, r.v4.resetting, r.v6.addresses, r.v6.resetting, r.v4.borrowed, r.v6.borrowed} {
 		if err := conn.AddSet(set, nil); err != nil {
 			return err
 		}
@@ -83,12 +87,16 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	if err := conn.AddSet(r.fresh, freshPairs()); err != nil {
 		return err
 	}
+	lent4, lent6, lentARP := r.loanMarks()
+	fill(conn, &nftables.Chain{Table: r.table, Name: loansChain}, r.swapForLoans(lent4, lent6, lentARP)...)
 	gate := fill(conn, &nftables.Chain{Table: r.table, Name: gateChain},
 		r.dropStaleAudio(),
+		checkLoan(lent4),
 		append(isUDPOverIPv4(), r.acceptLeased()...),
+		checkLoan(lent6), checkLoan(lentARP),
 		r.v4.dropSocketlessResets(), r.v6.dropSocketlessResets(),
 		r.v4.markBySource(ipv4.etherType, ipv4.sourceAt), r.v6.markBySource(ipv6.etherType, ipv6.sourceAt),
-		r.v4.markBySource(unix.ETH_P_ARP, 14),
+		r.v4.markBySource(unix.ETH_P_ARP, arpSourceAt),
 		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
 		ipv4.dropBareACKs(), ipv6.dropBareACKs(), dropResets(),
 		r.acceptLeased(),
@@ -112,17 +120,24 @@ func fill(conn *nftables.Conn, chain *nftables.Chain, rules ...[]expr.Any) *nfta
 }
 
 func (r ruleset) acceptLeased() []expr.Any {
-	return []expr.Any{
+	return slices.Concat([]expr.Any{
 		&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
 		&expr.Lookup{SourceRegister: register, SetName: r.leased.Name, SetID: r.leased.ID},
 		&expr.Lookup{SourceRegister: register, SetName: r.barred.Name, SetID: r.barred.ID, Invert: true},
+	}, loadSlot(), []expr.Any{
+		&expr.Lookup{SourceRegister: register, SetName: r.slots.Name, SetID: r.slots.ID},
+		&expr.Verdict{Kind: expr.VerdictAccept},
+	})
+}
+
+// loadSlot puts the present one in nextRegister.
+func loadSlot() []expr.Any {
+	return []expr.Any{
 		&expr.Meta{Key: metaTime, Register: nextRegister},
 		&expr.Bitwise{
 			SourceRegister: nextRegister, DestRegister: nextRegister, Len: 8,
 			Mask: binary.NativeEndian.AppendUint64(nil, ^uint64(slot-1)), Xor: make([]byte, 8),
 		},
-		&expr.Lookup{SourceRegister: register, SetName: r.slots.Name, SetID: r.slots.ID},
-		&expr.Verdict{Kind: expr.VerdictAccept},
 	}
 }
 

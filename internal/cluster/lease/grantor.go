@@ -59,7 +59,7 @@ func (g *Grantor) Close() { g.socket.close() }
 
 func (g *Grantor) carryOut(effects GrantorEffects) {
 	g.socket.send(effects.Send)
-	if effects.Send = nil; len(effects.Silent) > 0 || effects.Installed != 0 || len(effects.Changed) > 0 {
+	if effects.Send = nil; len(effects.Silent) > 0 || effects.Installed != 0 || len(effects.Changed) > 0 || len(effects.Loans) > 0 {
 		g.config.OnEffects(effects)
 	}
 }

@@ -29,6 +29,8 @@ type GrantorEffects struct {
 	Silent []ident.NodeName
 	// Changed lists the servers that are granted another length than before.
 	Changed []Length
+	// Loans lists those that have begun or ended, and once a second those that go on.
+	Loans []LoanSpan
 	// Installed, unless zero, is a version of the member list to be written under cluster.InstalledKey.
 	// No grant of this grantor under an earlier version is still running.
 	Installed uint64
@@ -209,7 +211,7 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 				found.Silent = append(found.Silent, inc)
 			}
 		}
-		found.Loans = append(found.Loans, c.lend(now, g, g.server.Fenced || len(found.Lapsed) > lapsed)...)
+		found.Loans = append(found.Loans, c.lend(now, g, g.server.Fenced || len(found.Lapsed) > lapsed, &effects)...)
 	}
 	if !found.equal(c.findings) {
 		c.publish(now, found, &effects)

@@ -20,11 +20,31 @@ const LongestLoan = 400 * time.Millisecond
 
 type loan struct {
 	cluster.Standby
-	until clock.Boot
+	since, until clock.Boot
+	to           ident.NodeName
+	toldAt       clock.Boot // When it was last in the effects.
+}
+
+// LoanSpan is the time for which a grantor has lent an address so far.
+type LoanSpan struct {
+	IP           netip.Addr
+	Standby      ident.NodeName
+	Since, Until clock.Boot
+}
+
+// tellLoans adds those that are due to the effects.
+func (g *grant) tellLoans(now clock.Boot, effects *GrantorEffects) {
+	for i := range g.loans {
+		if l := &g.loans[i]; l.toldAt == 0 || now >= l.until || now.Sub(l.toldAt) >= time.Second {
+			l.toldAt = now
+			effects.Loans = append(effects.Loans, LoanSpan{l.IP, l.to, l.since, l.until})
+		}
+	}
 }
 
 // lend begins and extends the loans of a server's addresses, and returns those that run.
-func (c *GrantorCore) lend(now clock.Boot, g *grant, lapsed bool) (running []LoanID) {
+func (c *GrantorCore) lend(now clock.Boot, g *grant, lapsed bool, effects *GrantorEffects) (running []LoanID) {
+	g.tellLoans(now, effects)
 	g.loans = slices.DeleteFunc(g.loans, func(l loan) bool { return c.reached(now, l.until) })
 	if lapsed && c.reached(now, max(g.end(), g.assumedLoans)) || len(g.loans) > 0 {
 		var offered []netip.Addr
@@ -56,7 +76,7 @@ func (c *GrantorCore) offer(now clock.Boot, g *grant, standby cluster.Standby, f
 	}
 	switch at, until := slices.IndexFunc(g.loans, func(l loan) bool { return l.IP == standby.IP }), to.heardAt.Add(length); {
 	case at < 0 && now >= max(g.end(), g.assumedLoans) && !c.reached(now, until):
-		g.loans = append(g.loans, loan{standby, until})
+		g.loans = append(g.loans, loan{Standby: standby, since: now, until: until, to: to.server.Name})
 	case at >= 0 && g.loans[at].Standby == standby:
 		g.loans[at].until = max(g.loans[at].until, until)
 	}

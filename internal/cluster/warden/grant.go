@@ -17,7 +17,7 @@ func grant(p *program) error {
 	grantor, err := lease.NewGrantor(lease.GrantorConfig{
 		Name: p.Name, Endpoint: p.Endpoint, Secret: p.secret, Dropped: &p.tally.Dropped,
 		OnEffects: func(effects lease.GrantorEffects) {
-			p.tell(report{Silent: effects.Silent, Installed: effects.Installed, Given: effects.Changed})
+			p.tell(report{Silent: effects.Silent, Installed: effects.Installed, Given: effects.Changed, Loans: effects.Loans})
 		},
 	})
 	if err != nil {

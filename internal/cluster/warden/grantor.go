@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
@@ -67,6 +68,10 @@ func (g *grantor) heed(r report) {
 	}
 	for _, length := range r.Given {
 		logLength(g.Log, "lease given", length)
+	}
+	for _, loan := range r.Loans {
+		wall, now := time.Now(), clock.BootNow()
+		g.Log.Info("address lent", "address", loan.IP, "standby", loan.Standby, "since", wall.Add(loan.Since.Sub(now)), "until", wall.Add(loan.Until.Sub(now)))
 	}
 }
 

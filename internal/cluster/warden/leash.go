@@ -28,19 +28,25 @@ const longestRest = 4 * time.Second
 // Leash makes a command that has not been started run under a process which stops it, and all that it has started, while
 // the lease has lapsed or this process is stopped. So a brief lapse does not have its request made twice. They are killed
 // when that lasts, when this process dies, or when the command is cancelled.
-func (p *Page) Leash(command *exec.Cmd) {
-	command.Args = append([]string{leashProgram, strconv.Itoa(os.Getpid()), command.Path}, command.Args[1:]...)
+func (p *Page) Leash(command *exec.Cmd) { p.wrap(command, true) }
+
+// Tether is Leash for a command that needs no lease, and only must not outlive this process.
+func (p *Page) Tether(command *exec.Cmd) { p.wrap(command, false) }
+
+func (p *Page) wrap(command *exec.Cmd, needsLease bool) {
+	command.Args = append([]string{leashProgram, strconv.Itoa(os.Getpid()), strconv.FormatBool(needsLease), command.Path}, command.Args[1:]...)
 	command.Path, command.ExtraFiles = "/proc/self/exe", []*os.File{p.file}
 	command.Cancel = func() error { return command.Process.Signal(unix.SIGTERM) }
 	command.WaitDelay = max(command.WaitDelay, time.Second)
 }
 
-// leash is that process. Its arguments are the node's process id and the command.
+// leash is that process. Its arguments are the node's process id, whether the command needs the lease, and the command.
 func leash(args []string) error {
 	_ = os.WriteFile("/proc/self/comm", []byte(leashProgram), 0) // Only for ps, which would show "exe".
 	cancelled := make(chan os.Signal, 1)
 	signal.Notify(cancelled, unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
 	pid, _ := strconv.Atoi(args[0])
+	needsLease, _ := strconv.ParseBool(args[1])
 	node, watchErr := watch(pid)
 	page, pageErr := mapShared(pageFD)
 	// Orphans come to this process, whatever group or session they have made.
@@ -49,12 +55,12 @@ func leash(args []string) error {
 	}
 	leased := func() bool {
 		now := clock.BootNow()
-		return int64(now) < page.Until.Load() && os.Getppid() == pid && node.look(now) < stopped
+		return (!needsLease || int64(now) < page.Until.Load()) && os.Getppid() == pid && node.look(now) < stopped
 	}
 	if !leased() {
 		return errLapsed
 	}
-	command := exec.Command(args[1], args[2:]...) //nolint:noctx // It is killed below.
+	command := exec.Command(args[2], args[3:]...) //nolint:noctx // It is killed below.
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
 	ended := make(chan error, 1)

@@ -87,6 +87,7 @@ type report struct {
 
 	// From a grantor.
 	Given     []lease.Length   `cbor:",omitempty"`
+	Loans     []lease.LoanSpan `cbor:",omitempty"`
 	Silent    []ident.NodeName `cbor:",omitempty"`
 	Installed uint64           `cbor:",omitempty"`
 }

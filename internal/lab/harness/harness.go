@@ -100,6 +100,7 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 	}
 	h.stopNodes()
 	h.noteLengthenedLeases()
+	h.noteLoans()
 	if err := localcluster.Panics(h.cluster.Dir); err != nil {
 		h.observed.Problems = append(h.observed.Problems, err.Error())
 	}

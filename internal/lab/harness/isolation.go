@@ -72,3 +72,13 @@ func (h *harness) noteLengthenedLeases() {
 		}
 	}
 }
+
+// noteLoans goes by the members' word too.
+func (h *harness) noteLoans() {
+	for _, n := range h.cluster.Nodes {
+		if n.Member {
+			loans, _ := site.ReadLoans(h.cluster.LogFile(n.Name), n.Name) // Without them, nothing counts as lent.
+			h.observed.Loans = append(h.observed.Loans, loans...)
+		}
+	}
+}

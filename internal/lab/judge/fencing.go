@@ -77,6 +77,12 @@ func (j *judge) leaseless(emission Emission) (since trace.Time, why string) {
 	if holders.during(emission.To, emission.To.Add(historyLag)).anyOn([]ident.NodeName{emission.Node}) {
 		return 0, ""
 	}
+	switch lent, began, ended := j.onLoan(emission); {
+	case lent:
+		return 0, ""
+	case ended != 0 && emission.Protocol != trace.Announcement && !j.inherited(emission, began):
+		return ended, "its loan ran out"
+	}
 	for i, held := range slices.Backward(holders) {
 		if held.node == emission.Node && held.from <= emission.To {
 			if holders[i+1].takenFrom != 0 && !j.drawsBack(emission, held.owner) {

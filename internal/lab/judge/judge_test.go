@@ -89,6 +89,8 @@ var broken = []doctored{
 	}},
 	{"announcement by the incarnation that lost the address", scenario.ActionsAfterLease, func(y *story) { y.emitAfterRejoin(trace.Announcement, 20.01) }},
 	{"answer to ARP for an address that has not been handed back", scenario.ActionsAfterLease, func(y *story) { y.emitAfterRejoin("arp", 22) }},
+	{"packet from a lost address on a minority's loan", scenario.ActionsAfterLease, func(y *story) { y.emitOnLoan("s1", y.scenario.StoreMembers/2, 22.3) }},
+	{"packet a millisecond past a loan", scenario.ActionsAfterLease, func(y *story) { y.emitOnLoan("s4", y.scenario.StoreMembers, 22.401) }},
 	{"second contact at a carrier", scenario.DoubleRegistrations, func(y *story) {
 		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{Status: 200, Displaced: "sip:old"}})
 	}},
@@ -298,6 +300,7 @@ func TestVerdicts(t *testing.T) {
 			y.observed.Faults[1] = judge.Fault{ID: "drain", Nodes: []ident.NodeName{"s2"}, At: at(14), End: at(14)}
 			y.gap(movedEnd, 10.3, 18)
 		}},
+		{"packet from a lost address on a majority's loan", judge.Pass, func(y *story) { y.emitOnLoan("s1", y.scenario.StoreMembers/2+1, 22.3) }},
 		{"packet within a lengthened lease", judge.Pass, func(y *story) {
 			y.observed.Isolations[0].Lengthened, y.observed.Emissions[0].To = 200*time.Millisecond, at(10.18)
 		}},
@@ -323,4 +326,13 @@ func (y *story) leftOver(transport string, server byte, seconds float64) *trace.
 	request := &trace.Request{End: localEnd, Method: "INFO", CSeq: 1<<16 + 5, From: sip(server), Status: 200}
 	y.log(seconds, trace.Event{Request: request})
 	return request
+}
+
+// emitOnLoan has so many members lend the lost server's address to a standby from 22 to 22.4 s, and the standby send from it.
+func (y *story) emitOnLoan(standby ident.NodeName, members int, seconds float64) {
+	for member := range members {
+		loan := judge.Loan{Member: ident.NodeName(rune('a' + member)), Standby: standby, IP: ip(1), From: at(22), To: at(22.4)}
+		y.observed.Loans = append(y.observed.Loans, loan, loan)
+	}
+	y.observed.Emissions[0] = judge.Emission{Node: standby, Source: ip(1), Protocol: "udp", From: at(seconds), To: at(seconds), Packets: 1}
 }

@@ -21,6 +21,7 @@ type Observed struct {
 	Faults     []Fault     `json:"faults"`
 	Isolations []Isolation `json:"isolations"`
 	Emissions  []Emission  `json:"emissions"`
+	Loans      []Loan      `json:"loans,omitempty"`
 	History    []Change    `json:"history"`
 
 	// The cluster's answers after settling.

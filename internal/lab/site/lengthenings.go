@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"slices"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -33,14 +34,20 @@ type Lengthening struct {
 
 // ReadLengthenings reads the lines of one kind about a server from a node's log.
 func ReadLengthenings(path, message string, server ident.NodeName) (lengths Lengthenings, err error) {
+	lengths, err = readLog[Lengthening](path, message)
+	return slices.DeleteFunc(lengths, func(l Lengthening) bool { return l.Server != server }), err
+}
+
+// readLog decodes the lines of a node's log that have a message.
+func readLog[Line any](path, message string) (lines []Line, err error) {
 	log, err := os.ReadFile(path)
-	for line := range bytes.Lines(log) {
-		var entry Lengthening
-		if bytes.Contains(line, []byte(message)) && json.Unmarshal(line, &entry) == nil && entry.Message == message && entry.Server == server {
-			lengths = append(lengths, entry)
+	for text := range bytes.Lines(log) {
+		var line Line
+		if bytes.Contains(text, []byte(`"msg":"`+message+`"`)) && json.Unmarshal(text, &line) == nil {
+			lines = append(lines, line)
 		}
 	}
-	return lengths, err
+	return lines, err
 }
 
 // At returns the longest lease that may have been running at a time, or zero if the log has none.

@@ -17,7 +17,8 @@ type tenure struct {
 	expected time.Duration // Of the last Expect that followed.
 	released ident.Epoch   // That of the address at the Release.
 	heir     ident.Incarnation
-	until    clock.Boot // Of the loan, if it is held as a standby.
+	pending  *pendingMove // Set by the Release.
+	until    clock.Boot   // Of the loan, if it is held as a standby.
 }
 
 // SetView implements media.Relay.
@@ -25,6 +26,7 @@ func (r *Relay) SetView(view *cluster.View) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.view = view
+	r.voidPendingMoves()
 	r.publishRoutes()
 }
 
@@ -108,7 +110,8 @@ func (r *Relay) Release(ip netip.Addr, heir ident.Incarnation) {
 	if !r.tenures[ip].held {
 		return
 	}
-	r.tenures[ip] = tenure{since: r.now(), released: r.routes.Load().ownEpoch(ip), heir: heir}
+	r.tenures[ip] = tenure{since: r.now(), released: r.routes.Load().ownEpoch(ip), heir: heir, pending: &pendingMove{}}
+	r.voidPendingMoves()
 	if span := r.permitTime(); span > 0 && heir != 0 {
 		for a := range r.anchors.On(ip) {
 			a.release(r.now() + span)

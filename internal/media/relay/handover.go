@@ -50,7 +50,7 @@ func (p *place) follow(before *place, routes *routes, address cluster.Address, n
 
 // yields reports whether this server still relays for an address that it has released.
 func (p *place) yields(now time.Duration) bool {
-	if p.released == 0 || now-p.since >= media.YieldTime {
+	if p.released == 0 || now-p.unmovedAt() >= media.YieldTime {
 		return false
 	}
 	return p.epoch == p.released || p.epoch == p.released+1 && now < p.handover.until

@@ -51,7 +51,7 @@ func (r *Relay) sweep() {
 			continue
 		}
 		r.endYield(ip)
-		if r.now()-max(t.since, t.expected) > lingerTime && !r.gives(ip) {
+		if r.now()-max(t.unmovedAt(), t.expected) > lingerTime && !r.gives(ip) {
 			r.engine.Forget(ip)
 			delete(r.tenures, ip)
 			r.publishRoutes()

@@ -76,7 +76,7 @@ func (w *worker) requestPermits() {
 	if w.routes.permitTime == 0 {
 		return
 	}
-	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.plain[:0], uint64(w.routes.self)), uint64(w.now))
+	data := w.requestData()
 	for ip, p := range w.routes.places.All() {
 		if !p.yields(w.now) {
 			continue
@@ -93,13 +93,21 @@ func (w *worker) requestPermits() {
 	}
 }
 
+func (w *worker) requestData() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.plain[:0], uint64(w.routes.self)), uint64(w.now))
+}
+
 // answerRequest sends the permit, or nothing.
 func (w *worker) answerRequest(e *link.Entry) {
 	if len(e.Data) < permitSize {
 		return
 	}
 	from := w.routes.peer(ident.Incarnation(binary.BigEndian.Uint64(e.Data)))
-	if p := w.routes.place(e.To.Addr()); from.Incarnation != 0 && p != nil && (!p.held || w.relay.anchors.Get(e.To).permits(e, p)) {
+	p := w.routes.place(e.To.Addr())
+	if from.Incarnation == 0 || p == nil {
+		return
+	}
+	if whole := e.To.Port() == 0; whole && p.awaits(e) || !whole && (!p.held || w.relay.anchors.Get(e.To).permits(e, p)) {
 		e.Kind = link.Permit
 		w.servers.Send(from, e)
 	}
@@ -120,9 +128,15 @@ func (a *anchor) permits(request *link.Entry, p *place) bool {
 
 // takePermit counts from the request, so that a permit which was held up lasts no longer.
 func (w *worker) takePermit(e *link.Entry) {
-	if a := w.relay.anchors.Get(e.To); a != nil && len(e.Data) >= permitSize {
+	if len(e.Data) < permitSize {
+		return
+	}
+	askedAt := time.Duration(binary.BigEndian.Uint64(e.Data[8:]))
+	if e.To.Port() == 0 {
+		w.routes.place(e.To.Addr()).affirm(e, askedAt)
+	} else if a := w.relay.anchors.Get(e.To); a != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.permit.until = max(a.permit.until, time.Duration(binary.BigEndian.Uint64(e.Data[8:]))+w.routes.permitTime)
+		a.permit.until = max(a.permit.until, askedAt+w.routes.permitTime)
 	}
 }

@@ -54,6 +54,7 @@ func (w *worker) probe() {
 	}
 	p.next = w.now + link.BriskProbes - tick
 	w.requestPermits()
+	w.askHeirs()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.follow(w.routes)

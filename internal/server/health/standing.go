@@ -40,6 +40,8 @@ type Findings struct {
 	Stored bool
 	// MixersFull is the relay's.
 	MixersFull bool
+	// NoStandby follows from the audio engine.
+	NoStandby bool
 }
 
 // Entry publishes the findings in the server's entry, with the standing that follows from them.
@@ -68,6 +70,7 @@ func (e *Entry) Publish() {
 	if e.View.Level >= level.Two {
 		self.MixersFull, self.Unrouted = e.MixersFull, e.Unrouted
 	}
+	self.NoStandby = e.NoStandby && e.View.Level >= level.Three
 	if self.Tries = 0; e.Ends.Silent() && e.View.Level >= level.Two {
 		self.Tries = e.Tries + 1
 	}

@@ -64,6 +64,8 @@ type Addresses struct {
 	held map[netip.Addr]heldAddress
 	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
 	given map[netip.Addr]ident.Epoch
+	// heirs has the server to which each address was last given.
+	heirs map[netip.Addr]ident.Incarnation
 	// handovers has what the next holder is to be told of each address that is being given up, or last was.
 	handovers map[netip.Addr]cluster.Handover
 	// refused has the addresses that are being given up, or last were, because they were not served, with their new Refusals.
@@ -94,7 +96,7 @@ type heldAddress struct {
 func NewAddresses(cfg AddressesConfig) *Addresses {
 	return &Addresses{
 		AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, refused: map[netip.Addr]int{},
-		handovers: map[netip.Addr]cluster.Handover{}, drawnAway: map[netip.Addr]bool{},
+		handovers: map[netip.Addr]cluster.Handover{}, drawnAway: map[netip.Addr]bool{}, heirs: map[netip.Addr]ident.Incarnation{},
 	}
 }
 
@@ -124,11 +126,19 @@ func (a *Addresses) Claim() {
 			})
 		case address.Epoch <= a.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
-			a.pass(address, a.Plan.Holder(address.IP), true)
+			a.pass(address, a.heirAgain(address.IP), true)
 		case address.From != 0:
 			a.rewrite(address)
 		}
 	}
+}
+
+// heirAgain keeps to an address's heir while that takes work, since the relay goes by that heir's word that the address has not moved.
+func (a *Addresses) heirAgain(ip netip.Addr) ident.Incarnation {
+	if heir := a.heirs[ip]; a.View.Live(heir) && a.View.Servers[heir].Relieves() {
+		return heir
+	}
+	return a.Plan.Holder(ip)
 }
 
 // Arrived tells the giver of a held address that the network now delivers it here.
@@ -214,7 +224,7 @@ func (a *Addresses) beginHandover(ip netip.Addr) {
 
 func (a *Addresses) release(ip netip.Addr, heir ident.Incarnation) {
 	if held, holds := a.held[ip]; holds {
-		a.given[ip] = held.epoch
+		a.given[ip], a.heirs[ip] = held.epoch, heir
 		delete(a.held, ip)
 		a.homeView = nil
 		a.Service.Release(ip, heir)

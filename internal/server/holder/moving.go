@@ -35,9 +35,8 @@ type Mover struct {
 	sentHomeAt time.Time
 	// wereCutOff are the nodes whose ends fell silent, and that have not been steady since.
 	wereCutOff map[ident.NodeName]bool
-	// invites are those that are unanswered on flows that a move would cut: those of a fixed address, and connections
-	// that cannot move. Many phones give such an INVITE up, so the move waits for a lull.
-	invites map[connectedCall]time.Time
+	// invites are the unanswered ones. Many phones give one up if a move cuts its flow, so such a move waits for a lull.
+	invites map[connectedCall]openInvite
 }
 
 type departure struct {
@@ -48,7 +47,7 @@ type departure struct {
 // NewMover returns the Mover of the given addresses. Where there are no sockets, connections is nil.
 func NewMover(addresses *Addresses, connections Connections) *Mover {
 	return &Mover{
-		Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]time.Time{},
+		Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]openInvite{},
 		wereCutOff: map[ident.NodeName]bool{},
 	}
 }

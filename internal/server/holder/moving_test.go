@@ -111,7 +111,7 @@ func TestOnlyAServerThatReachesItsPhonesWaitsForThoseThatRing(t *testing.T) {
 		if cutOff {
 			m.View.Servers[leaver] = cluster.Server{Incarnation: leaver, Draining: true, Standing: cluster.Unanswered}
 		}
-		m.invites[connectedCall{"ringing", sip.Flow{Transport: sip.TLS, Local: netip.AddrPortFrom(m.ip, 5061)}}] = m.Now()
+		m.invites[connectedCall{"ringing", sip.Flow{Transport: sip.TLS, Local: netip.AddrPortFrom(m.ip, 5061)}}] = openInvite{m.Now(), true}
 		if m.Lull(m.ip) != cutOff {
 			t.Errorf("cut off: %t, and the address may move: %t", cutOff, !cutOff)
 		}

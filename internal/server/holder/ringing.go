@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// PatienceStep is how long a move waits before it accepts cutting one more INVITE.
-	PatienceStep = 6 * time.Second
+	// ForgetEvery is how often ForgetInvites must be called.
+	ForgetEvery = 6 * time.Second
 	// longestWait keeps a drain within its 30 s.
 	longestWait = 20 * time.Second
 	longestRing = 3 * time.Minute
@@ -29,12 +29,18 @@ type connectedCall struct {
 	flow sip.Flow
 }
 
+// openInvite is an INVITE that has no final response yet. A fragile one would not outlast even a move to an heir that draws the address.
+type openInvite struct {
+	since   time.Time
+	fragile bool
+}
+
 // NoteInvite says that a call's INVITE on the flow is open, or no longer is.
 func (m *Mover) NoteInvite(id ident.CallID, flow sip.Flow, open bool) {
 	if key := (connectedCall{id, flow}); !open {
 		delete(m.invites, key)
-	} else if m.cutByMove(flow) {
-		m.invites[key] = m.Now()
+	} else {
+		m.invites[key] = openInvite{m.Now(), m.invites[key].fragile || m.cutByMove(flow)}
 	}
 }
 
@@ -43,7 +49,7 @@ func (m *Mover) NoteReceived(id ident.CallID, flow sip.Flow, message sipgo.Messa
 	if response, ok := message.(*sipgo.Response); ok && !response.IsProvisional() && response.CSeq().MethodName == sipgo.INVITE {
 		open := response.StatusCode == sipgo.StatusRequestPending // Then the end's own is.
 		if m.NoteInvite(id, flow, open); open && m.mayHaveBackedOff(flow.Local.Addr()) {
-			m.invites[connectedCall{id, flow}] = m.Now()
+			m.invites[connectedCall{id, flow}] = openInvite{m.Now(), true}
 		}
 	}
 }
@@ -53,8 +59,8 @@ func (m *Mover) mayHaveBackedOff(ip netip.Addr) bool {
 	return m.Now().Sub(txn.Latest(m.addresses.MissedUntil(ip), m.addresses.AbsentUntil())) < txn.Timeout
 }
 
-// Lull reports whether a held address should move now. A busy address is never free of INVITEs, so the longer
-// it has waited, the more it may cut. A server that is drained for being cut off waits for none: no answer could
+// Lull reports whether a held address should move now. A busy address is never free of INVITEs, so it
+// goes after longestWait in any case. A server that is drained for being cut off waits for none: no answer could
 // reach it, and its saved calls are silent meanwhile.
 func (m *Mover) Lull(ip netip.Addr) bool {
 	if m.View.Servers[m.Self].Standing == cluster.Unanswered {
@@ -63,13 +69,18 @@ func (m *Mover) Lull(ip netip.Addr) bool {
 	held := m.addresses.held[ip]
 	held.wantedSince = cmp.Or(held.wantedSince, m.Now())
 	m.addresses.held[ip] = held
-	waited, open := m.Now().Sub(held.wantedSince), 0
-	for invite := range m.invites {
-		if invite.flow.Local.Addr() == ip {
-			open++
+	return (m.Now().Sub(held.wantedSince) > longestWait || !m.wouldCut(ip)) && !m.Now().Before(held.neededUntil)
+}
+
+// wouldCut reports whether a move of the address would cost an open INVITE.
+func (m *Mover) wouldCut(ip netip.Addr) bool {
+	leaving := m.View.Leaving(ip)
+	for call, invite := range m.invites {
+		if call.flow.Local.Addr() == ip && (invite.fragile || leaving) {
+			return true
 		}
 	}
-	return (open <= int(waited/PatienceStep) || waited > longestWait) && !m.Now().Before(held.neededUntil)
+	return false
 }
 
 // stay keeps a held address for an end that has that long to wait for its carrier's turn.
@@ -89,7 +100,7 @@ func (m *Mover) Needed() (longest time.Duration) {
 
 // ForgetInvites forgets the INVITEs whose answer is no longer expected here.
 func (m *Mover) ForgetInvites() {
-	maps.DeleteFunc(m.invites, func(invite connectedCall, at time.Time) bool {
-		return !m.addresses.Holds(invite.flow.Local.Addr()) || m.Now().Sub(at) > longestRing
+	maps.DeleteFunc(m.invites, func(call connectedCall, invite openInvite) bool {
+		return !m.addresses.Holds(call.flow.Local.Addr()) || m.Now().Sub(invite.since) > longestRing
 	})
 }

@@ -3,6 +3,7 @@ package plan_test
 import (
 	"testing"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/server/plan"
 )
@@ -28,6 +29,16 @@ func TestAServerWithoutASessionIsGivenNoAddressOfThatFamily(t *testing.T) {
 	for _, heir := range p.Heirs(1) {
 		if heir.To != 3 {
 			t.Errorf("%s goes to %d", heir.IP, heir.To)
+		}
+	}
+}
+
+func TestAServerThatCannotStandInIsNoStandby(t *testing.T) {
+	for _, unable := range []ident.Incarnation{2, 3} {
+		view := steadyCluster(3)
+		change(view, unable, func(s *cluster.Server) { s.NoStandby = true })
+		if standbys := plan.New(view).Standbys(ip(1, 1)); len(standbys) != 1 || standbys[0] == unable {
+			t.Errorf("without %d, the standbys are %v", unable, standbys)
 		}
 	}
 }

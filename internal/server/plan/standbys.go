@@ -20,7 +20,7 @@ func (p *Plan) Standbys(ip netip.Addr) (standbys []ident.Incarnation) {
 	holder := p.view.Servers[address.Holder]
 	servers := slices.DeleteFunc(slices.Clone(p.movers), func(s cluster.Server) bool {
 		return s.Incarnation == holder.Incarnation || s.Standing != cluster.Steady || s.Mode != holder.Mode || !s.CanServe(address) ||
-			s.CutOff() || p.view.Blocked(holder.Incarnation, s.Incarnation)
+			s.NoStandby || s.CutOff() || p.view.Blocked(holder.Incarnation, s.Incarnation)
 	})
 	if len(servers) == 0 || !p.view.Reachable(ip) {
 		return nil

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,8 @@ const (
 // site is one held address: its UDP socket, its listeners and its connections.
 type site struct {
 	unbound sync.Map // The error of each sip.Transport whose listener is still being tried.
+	// heirless says that nobody will adopt or reset its connections.
+	heirless atomic.Bool
 
 	t       *Transport
 	local   netip.AddrPort // For UDP and TCP.
@@ -179,6 +182,11 @@ func (s *site) open() bool { return s.ctx.Err() == nil && s.t.cfg.Gate.Open() }
 
 // reaches reports whether the site may send, and the network has been told to bring it the answers.
 func (s *site) reaches() bool { return s.open() && s.drawn() }
+
+// stranded reports whether the site may send, but its address cannot be brought here.
+func (s *site) stranded() bool {
+	return s.open() && s.t.cfg.Unserved != nil && s.t.cfg.Unserved(s.local.Addr())
+}
 
 func (s *site) drawn() bool { return s.t.cfg.Drawn == nil || s.t.cfg.Drawn(s.local.Addr()) }
 

@@ -193,7 +193,7 @@ func (c *stream) close() { c.end(connection.Broken) }
 // end may be called many times. Nothing that is still queued, here or in the kernel, is sent afterwards.
 func (c *stream) end(cause connection.Cause) {
 	t, released := c.site.t, c.site.ctx.Err() != nil
-	if released && t.cfg.Floating {
+	if released && t.cfg.Floating && !c.site.heirless.Load() {
 		cause = connection.Bequeathed
 	}
 	c.site.forget(c) // First, so that whoever is refused by it can dial anew.

@@ -81,6 +81,8 @@ type Config struct {
 	LetReset func(ip netip.Addr) error
 	// Drawn, if set, reports whether the network delivers a held address here yet.
 	Drawn func(ip netip.Addr) bool
+	// Unserved, if set, reports whether a fault keeps the network from being told of a held address.
+	Unserved func(ip netip.Addr) bool
 	// IsCarrier, if set, reports whether a connection comes from a trunk's host.
 	IsCarrier func(flow sip.Flow) bool
 	// Listens, if set, reports whether a carrier's host is known to take connections from us.
@@ -186,6 +188,14 @@ func (t *Transport) Release(ip netip.Addr) {
 		delete(t.sites, ip)
 		s.close()
 	}
+}
+
+// Retire is Release for an address that no server will serve next. Its connections are reset, so that their peers look elsewhere.
+func (t *Transport) Retire(ip netip.Addr) {
+	if s := t.site(ip); s != nil {
+		s.heirless.Store(true)
+	}
+	t.Release(ip)
 }
 
 func (t *Transport) siteOf(flow sip.Flow) *site { return t.site(flow.Local.Addr()) }

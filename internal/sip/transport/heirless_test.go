@@ -1,0 +1,34 @@
+package transport
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func TestAnAddressWithoutAnHeirResetsItsConnections(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.Retire(nearEnd)
+		p.wantReset()
+	})
+}
+
+func TestAnAddressThatCannotBeDrawnKeepsNoCallFromItsClaim(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.path.lose(p.port, everything)
+		r.Send(p.notice("news"))
+		p.awaitMark("the message", writing3Segments)
+		left := r.crash()
+		r.drawn, r.cfg.Unserved = func(netip.Addr) bool { return false }, func(netip.Addr) bool { return true }
+		r.succeed(left)
+		close(r.backup.mayFetch)
+		if !await(t, r.askUndelivered())["call"] {
+			t.Fatal("it counts as delivered at once")
+		}
+		for began := time.Now(); await(t, r.askUndelivered())["call"]; time.Sleep(lull) {
+			if time.Since(began) > 10*claimLimit {
+				t.Fatal("the claim still waits")
+			}
+		}
+	})
+}

@@ -162,3 +162,14 @@ func TestACallStaysAtATenantWhileItsPhonesRingInTurn(t *testing.T) {
 		expect(w, "the ends", events("call.ended"), 1)
 	})
 }
+
+func TestAPriorityNumberCountsAfterATransfer(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withQueue(directory.Queue{PriorityNumbers: []string{reception}})
+		_, desk := w.connect(w.carrier("second"), reception, w.phone("100"))
+		desk.Transfer("600")
+		w.clears(desk)
+		ticket, _ := w.tickets()[0].Holder()
+		expect(w, "the rank", queue.Rank(queue.Ticket(ticket).Place()[:1]), queue.Preferred)
+	})
+}

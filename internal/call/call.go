@@ -45,9 +45,10 @@ type call struct {
 	Emergency bool   `cbor:"11,keyasint,omitempty"`
 	Music     string `cbor:"12,keyasint,omitempty"`
 	// GaveAway says that legs with this call's id in their tags live on in another call.
-	GaveAway bool    `cbor:"13,keyasint,omitempty"`
-	Pickup   *pickup `cbor:"30,keyasint,omitempty"`
-	Alarm    *alarm  `cbor:"31,keyasint,omitempty"`
+	GaveAway bool      `cbor:"13,keyasint,omitempty"`
+	Pickup   *pickup   `cbor:"30,keyasint,omitempty"`
+	Alarm    *alarm    `cbor:"31,keyasint,omitempty"`
+	Yielding *yielding `cbor:"86,keyasint,omitempty" level:"3"`
 	// Returned is the last transfer, if it failed while its transferor was in the call.
 	Returned *transfer.Transfer `cbor:"40,keyasint,omitempty"`
 
@@ -113,7 +114,7 @@ func (c *call) Confidential() bool { return c.Script != nil }
 func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {
-	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline(), c.Verifying.deadline())
+	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Yielding.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline(), c.Verifying.deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)

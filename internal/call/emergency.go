@@ -1,6 +1,7 @@
 package call
 
 import (
+	"slices"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -40,7 +41,15 @@ func (c *call) exemptFromClearing() bool { return c.seeksHelp() }
 func exemptFromLoops(b *hunt.Branch) bool { return b.Target.Emergency }
 
 // mayBeTransferred is false for a call that would take its exemptions to somebody else.
-func (c *call) mayBeTransferred() bool { return !c.Emergency && !c.Excused }
+func (c *call) mayBeTransferred() bool { return !c.seeksHelp() && !c.triesService() && !c.Excused }
+
+// mayBePickedUp is false if that would take the caller away from an emergency service.
+func (c *call) mayBePickedUp() bool { return !c.triesService() }
+
+// triesService reports whether the hunt is trying one, even if no leg does so at this moment.
+func (c *call) triesService() bool {
+	return c.Hunt != nil && slices.ContainsFunc(c.Hunt.Branches, func(b *hunt.Branch) bool { return b.Target.Emergency && !b.Closed })
+}
 
 // seeksHelp reports whether the call is an emergency call, or is being put through to an emergency service.
 func (c *call) seeksHelp() bool {

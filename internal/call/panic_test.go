@@ -60,3 +60,19 @@ func TestPanicGroupsCallerHearsRingingAgainOnceTheServiceHasFailed(t *testing.T)
 		w.talks(a, guard.Calls[0])
 	})
 }
+
+func TestNobodyTakesACallAwayFromAServiceThatRings(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withPanicButton(directory.Group{Members: []directory.Destination{"911", "103"}}))
+		caller, guard, service := w.phone("101"), w.phone("103"), w.carrier("first")
+		held, _ := w.connect(caller, "102", w.phone("102"))
+		a := caller.Dial("555")
+		w.rings(guard)
+		b := w.rings(service)
+		w.refused(w.phone("100").Dial("*8"), 404, "not_found")
+		held.TransferTo(a)
+		w.notified(held, "481")
+		b.Answer()
+		w.talks(a, b)
+	})
+}

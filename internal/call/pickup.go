@@ -184,7 +184,7 @@ func (p *pickup) join(own, ringing *step) {
 	}
 	waiting := ringing.waiting()
 	switch {
-	case ringing.outlives(p.Wanted.Tenant):
+	case ringing.outlives(p.Wanted.Tenant), !ringing.mayBePickedUp():
 		p.forgo(own, routing.NotFound)
 		return
 	case !pairing.MayShareCodec(waiting, picker) && !ringing.convert(waiting, picker):

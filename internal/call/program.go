@@ -66,7 +66,7 @@ func (s *step) programFor(target routing.Target, caller routing.Party) program {
 	case routing.Mailbox:
 		return program{Deposit: &voicemail.Deposit{Extension: target.Name}}
 	case routing.Queue:
-		return program{Caller: &queue.Caller{Queue: target.Name, Dialled: target.Number, Label: target.Label}}
+		return program{Caller: &queue.Caller{Queue: target.Name, Dialled: s.dialledFor(target), Label: target.Label}}
 	case routing.Parking:
 		return program{Parked: &parking.Parked{By: s.parker(target)}}
 	case routing.Room:

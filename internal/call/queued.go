@@ -144,6 +144,7 @@ func (s *step) takePlace(other *step) bool {
 	from := other.Script
 	heir := from.Program.Caller.HandOver()
 	if heir != nil {
+		heir.Dialled = s.dialledFor(from.Target)
 		s.startScript(s.leg(s.Transfer.For), program{Caller: heir}, from.Target, &dialler{Hops: transferHops})
 		s.Published.take(&other.Published, queued, from.Target.Tenant, "")
 	}
@@ -177,4 +178,13 @@ func (s *step) circlesBack(target routing.Target) bool {
 		}
 	}
 	return target.Same(s.Script.Target)
+}
+
+// dialledFor returns the public number by which a caller came to a queue's tenant, even before a transfer, or "".
+func (s *step) dialledFor(target routing.Target) string {
+	seen := s.Record.For(target.Tenant)
+	if owner, _, _ := s.Directory.Number(seen.To); owner == target.Tenant && seen.Direction == "inbound" && s.Transfer != nil && s.Transfer.For == callerLeg {
+		return cmp.Or(target.Number, seen.To)
+	}
+	return target.Number
 }

@@ -36,6 +36,8 @@ type recorder struct {
 	Demanded bool             `cbor:"5,keyasint,omitempty"`
 	Paused   bool             `cbor:"6,keyasint,omitempty"`
 	Draft    *recording.Draft `cbor:"7,keyasint,omitempty"` // Nil until it has begun.
+	// Absent says that its tenant was only being rung when it paused. That binds no other tenant until it talks.
+	Absent bool `cbor:"14,keyasint,omitempty" level:"3"`
 	// RetryAt is set while the ledger has no draft.
 	RetryAt time.Time `cbor:"8,keyasint,omitzero"`
 	// Sides has the leg that was last on each channel, and At the one whose anchor records.
@@ -66,7 +68,7 @@ func (r *recorder) settle(s *step, now talkers, index int) {
 		}
 	}
 	for i, id := range r.Untold {
-		if !slices.Contains(now[:], id) {
+		if l := s.leg(id); l == nil || l.State != leg.Up {
 			r.Untold[i] = 0
 		}
 	}
@@ -95,7 +97,7 @@ func (r *recorder) reason(s *step, now talkers) recording.Reason {
 	switch {
 	case s.Ended || !r.Always && !r.Demanded:
 		return recording.Stopped
-	case s.Recorders.paused():
+	case r.Paused || s.Recorders.paused():
 		return recording.Paused
 	case !some(r.owns) || s.Transfer != nil && !(transfers{s}).joining() || some(func(l *leg.Leg) bool { return l.Session.Holding }):
 		return recording.Held

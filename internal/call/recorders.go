@@ -78,6 +78,7 @@ func (rs *recorders) absorb(other recorders) {
 	for _, r := range other {
 		if rs.ask(r.Tenant, r.Asked); r.Paused || r.Demanded || r.Always {
 			own := rs.add(r.Tenant)
+			own.Absent = !own.binds() && !r.binds()
 			own.Paused, own.Demanded, own.Always = own.Paused || r.Paused, own.Demanded || r.Demanded, own.Always || r.Always
 		}
 	}
@@ -164,6 +165,7 @@ func (rs *recorders) judge(s *step, a, b *leg.Leg) {
 		setting := rs.setting(s.Directory, l.Party.Tenant, a, b)
 		if setting == directory.RecordAlways || setting == directory.RecordNever && s.Script.party() != nil || rs.of(l.Party.Tenant) != nil {
 			r := rs.add(l.Party.Tenant)
+			r.Absent = false
 			r.Always, r.Excluded = r.Always || setting == directory.RecordAlways, setting == directory.RecordNever
 		}
 	}
@@ -190,14 +192,16 @@ func (rs *recorders) obey(s *step, tenant string, action order.Action) order.Ref
 	switch setting := rs.inForce(s, tenant); {
 	case !s.takesPart(tenant):
 		return order.NoPart
-	case action == order.StartRecording && !allowsRecording(setting):
+	case action == order.StartRecording && (!allowsRecording(setting) || rs.of(tenant) != nil && rs.of(tenant).Excluded && setting == directory.RecordAlways):
 		return order.NotRecordable
 	case action == order.StopRecording && setting == directory.RecordAlways:
 		return order.AlwaysRecorded
 	case action == order.StartRecording, action == order.StopRecording:
 		rs.add(tenant).Demanded = action == order.StartRecording
 	case action == order.PauseRecording:
-		rs.add(tenant).Paused = true
+		r := rs.add(tenant)
+		onlyRung := !s.answersFor(tenant) && !slices.ContainsFunc(s.endsOf(tenant), func(l *leg.Leg) bool { return !l.Calling() })
+		r.Paused, r.Absent = true, onlyRung && !r.binds()
 	default:
 		for _, r := range *rs { // A tenant that has left can no longer end its own pause.
 			r.Paused = r.Paused && r.Tenant != tenant && s.takesPart(r.Tenant)
@@ -222,8 +226,10 @@ func (rs *recorders) pressed(s *step, l *leg.Leg, on bool) bool {
 
 // paused reports whether any tenant has asked that nothing be stored. That holds for the others' recordings too.
 func (rs *recorders) paused() bool {
-	return slices.ContainsFunc(*rs, func(r *recorder) bool { return r.Paused })
+	return slices.ContainsFunc(*rs, (*recorder).binds)
 }
+
+func (r *recorder) binds() bool { return r.Paused && !r.Absent }
 
 // forbid reports whether the other parties in a tenant's room or supervised call must not record what this one says.
 func (rs *recorders) forbid(tenant string) bool {

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/call/order"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -129,5 +131,49 @@ func TestOnlyARecordingThatTheLedgerTakesHasEvents(t *testing.T) {
 		w.clears(a, b)
 		expect(w, "the starts", events("recording.started"), 1)
 		expect(w, "the stops", events("recording.stopped"), 1)
+	})
+}
+
+func TestThePauseOfATenantThatIsOnlyRungBindsOthersOnceItAnswers(t *testing.T) {
+	for tracks, then := range []func(*calltest.Call){(*calltest.Call).Answer, func(c *calltest.Call) { c.Refuse(486, "") }} {
+		scripted(t, func(w *world) {
+			w.withBureau(func(acme, _ *directory.Tenant) { acme.Record = directory.RecordAlways })
+			stranger := w.neighbour("300")
+			_, desk := w.connect(w.carrier("second"), reception, w.phone("100"))
+			desk.Transfer(bureau)
+			rung := w.rings(stranger)
+			w.feed(w.calls()[0], call.Ordered{Order: order.Order{Tenant: "next", Action: order.PauseRecording}})
+			then(rung)
+			w.wait(2 * time.Second)
+			expect(w, "the tracks", w.tracksRunning(), tracks)
+		})
+	}
+}
+
+func TestAnAnnouncementOutlastsItsTransferor(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(func(t *directory.Tenant) { t.Record, t.AnnounceRecording = directory.RecordAlways, true })
+		phone, target, customer := w.phone("100"), w.phone("101"), w.carrier("second").Dial(reception)
+		desk := w.rings(phone)
+		desk.Answer()
+		w.wait(200 * time.Millisecond)
+		desk.Transfer("101")
+		w.wait(200 * time.Millisecond)
+		desk.HangUp()
+		w.wait(200 * time.Millisecond)
+		spec, _ := w.anchorOf(customer)
+		expect(w, "that it plays on", spec.Prompt.Number != 0, true)
+		w.rings(target).Answer()
+	})
+}
+
+func TestARecordingCannotBeStartedAtAnExcludedPhone(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(func(t *directory.Tenant) {
+			t.Record, t.Phones[1].Record = directory.RecordAlways, directory.RecordNever
+		})
+		customer, desk := w.connect(w.carrier("second"), reception, w.phone("100"))
+		w.passOn(desk, customer, w.phone("101"))
+		expect(w, "the refusal", w.give(order.Order{Action: order.StartRecording}), order.NotRecordable)
 	})
 }

@@ -171,6 +171,7 @@ func (s *step) settle() Effects {
 	s.settlePlacing()
 	s.settleScript()
 	s.Pickup.settle(s)
+	s.Yielding.settle(s)
 	s.Verifying.settle(s)
 	faults{s}.awaitAnswers()
 	s.Hunt.settle(s)

@@ -35,8 +35,12 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 func (s transfers) begin(l *leg.Leg, t *transfer.Transfer) int {
 	peer := s.peer(l)
 	switch {
-	case !s.mayBeTransferred() || s.legsSoFar() >= maxLegs || l.Queue.Full() || s.Script != nil:
+	case !s.mayBeTransferred() || s.legsSoFar() >= maxLegs || l.Queue.Full():
 		return sipgo.StatusForbidden
+	case s.Yielding != nil:
+		return sipgo.StatusRequestPending
+	case s.Script != nil:
+		return s.beginYielding(l, t)
 	case s.Transfer != nil || l.State != leg.Up || peer == nil || peer.State != leg.Up || peer.Ack.Waiting() || !peer.Described():
 		return sipgo.StatusRequestPending
 	case t.Stage() == transfer.Joining && s.replacedBy(t) != nil:
@@ -132,9 +136,12 @@ func (s transfers) transferor() *leg.Leg {
 	return s.findLeg(func(l *leg.Leg) bool { return l.ID == s.Transfer.By && l.State == leg.Up })
 }
 
-func (s transfers) notify(status int) {
-	if content, wanted := s.Transfer.Notification(status); wanted && s.transferor() != nil {
-		s.transferor().Queue.Add(sipgo.NOTIFY, content)
+func (s transfers) notify(status int) { s.notifyOf(s.Transfer, status) }
+
+func (s transfers) notifyOf(t *transfer.Transfer, status int) {
+	content, wanted := t.Notification(status)
+	if by := s.leg(t.By); wanted && by != nil && by.State == leg.Up {
+		by.Queue.Add(sipgo.NOTIFY, content)
 	}
 }
 
@@ -156,6 +163,10 @@ func (s transfers) joinFailed(e JoinFailed) {
 	switch {
 	case s.Pickup != nil:
 		s.Pickup.missed(s.step)
+	case s.Yielding != nil && e.NoDialog:
+		s.Yielding.finish(s.step, noSuchCall.Status)
+	case s.Yielding != nil:
+		s.Yielding.finish(s.step, routing.Unavailable.Status)
 	case s.joining() && e.NoDialog:
 		s.failed(noSuchCall)
 	case s.joining():
@@ -245,9 +256,12 @@ func (s transfers) made(target *leg.Leg) {
 
 func (c *call) Seeks(machine Machine) bool {
 	var wanted transfer.Replaces
-	if c.Pickup != nil {
+	switch {
+	case c.Pickup != nil:
 		wanted = c.Pickup.Replaces
-	} else if c.Transfer != nil {
+	case c.Yielding != nil:
+		wanted = c.Yielding.Replaces
+	case c.Transfer != nil:
 		wanted = c.Transfer.Replaces
 	}
 	return wanted.Ours == "" || machine.(*call).findLeg(func(l *leg.Leg) bool { return wanted.Matches(&l.Dialog) }) != nil
@@ -255,9 +269,12 @@ func (c *call) Seeks(machine Machine) bool {
 
 func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
 	s, o := c.begin(env), machine.(*call).begin(env)
-	if s.Pickup != nil {
+	switch {
+	case s.Pickup != nil:
 		s.Pickup.join(s, o)
-	} else if (transfers{s}).joining() {
+	case s.Yielding != nil:
+		s.Yielding.join(transfers{s}, transfers{o})
+	case transfers{s}.joining():
 		transfers{s}.join(transfers{o})
 	}
 	own, others = s.settle(), o.settle()

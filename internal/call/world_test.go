@@ -503,6 +503,9 @@ func (w *world) join(h, other *hosted) {
 		w.feed(h, call.JoinFailed{})
 	} else if w.hosted[h.id] == h {
 		own, others := h.machine.Join(w.env(), other.machine)
+		if own.Yields {
+			h, other, own, others = other, h, others, own
+		}
 		w.apply([]*hosted{other, h}, others, own)
 	}
 }

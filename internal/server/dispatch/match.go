@@ -90,7 +90,8 @@ func (t *turn) choose() []*member {
 	free, own := stillFree(t.free), t.Ticket.Turn()
 	// An agent in order keeps its place in the list until it has missed an offer while this caller waited.
 	since := func(m *member) int64 {
-		if t.team.strategy == directory.InOrder && m.free.Rest.Missed < own {
+		rest := m.free.Rest
+		if t.team.strategy == directory.InOrder && rest.Missed < own && (rest.Missed == "" || rest.Since < t.Ticket.Joined().UnixMilli()) {
 			return 0
 		}
 		return m.free.Rest.Since

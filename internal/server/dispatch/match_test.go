@@ -25,6 +25,7 @@ type centre struct {
 	session *ledger.Session
 	roster  *roster
 	queues  []string
+	clock   int // When the next caller joins.
 }
 
 func agent(n int) string { return fmt.Sprintf("+1202555%04d", n) }
@@ -59,7 +60,7 @@ func (c *centre) commit(call ledger.Call, txn notes.Txn) notes.Result {
 }
 
 func (c *centre) join(caller, line string, rank queue.Rank) queue.Ticket {
-	return queue.Ticket(c.commit(ledger.Call{ID: ident.CallID(caller)}, notes.Txn{Hold: []string{acme.Line(line) + string(rank) + notes.Turn + "@0"}}).Held)
+	return queue.Ticket(c.commit(ledger.Call{ID: ident.CallID(caller)}, notes.Txn{Hold: []string{acme.Line(line) + string(rank) + notes.Turn + fmt.Sprint("@", c.clock)}}).Held)
 }
 
 func (c *centre) rest(n int, r notes.Rest) {
@@ -95,6 +96,7 @@ func TestEachStrategyChoosesAmongTheFreeAgents(t *testing.T) {
 	for strategy, want := range map[directory.Strategy]string{directory.LongestIdle: "zed 4 amy 2", directory.InOrder: "zed 3 amy 2", directory.RingAll: "zed 4 2 3"} {
 		c := newCentre(t, directory.Queue{Strategy: strategy, Agents: agents(0, 5)})
 		first := c.join("zed", "600", queue.Ordinary)
+		c.clock = 25
 		c.join("amy", "600", queue.Ordinary)
 		c.occupy(0)
 		c.rest(1, notes.Rest{Since: 1, Until: now + 1})
@@ -169,4 +171,11 @@ func BenchmarkOffer(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnAgentInOrderGoesLastAfterMissingAnEarlierCaller(t *testing.T) {
+	c := newCentre(t, directory.Queue{Strategy: directory.InOrder, Agents: agents(0, 2)})
+	c.join("later", "600", queue.Ordinary)
+	c.rest(0, notes.Rest{Since: 20, Missed: "0"})
+	c.expect("later 1")
 }

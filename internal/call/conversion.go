@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"fmt"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
+	"stayline/internal/call/routing"
 	"stayline/internal/media"
 )
 
@@ -47,14 +50,19 @@ func (s *step) matchCodecs(waiting, target *leg.Leg) pairing.Match {
 
 // offerMore rings an end that has refused our codecs once more, if a mixer has others, and reports whether it does. The first
 // offer has only the caller's codecs, or an end that prefers another would take a mixer's time for nothing.
+// A location is shed with that offer only if the refusal cannot have been for the codecs.
 func (d *dialler) offerMore(s *step, l *leg.Leg) bool {
+	shed := l.Place.Shed
+	if l.Place.Emergency && l.Place.Refusal == sipgo.StatusUnsupportedMediaType {
+		shed = cmp.Or(shed, routing.ShedDocument)
+	}
 	if leg.Playable(s.leg(d.For).Session.Codecs()) == nil || !l.MayBeOfferedMore(s.View) {
 		return false
 	}
 	if d.Widened = true; l.IsPhone() {
 		huntLegs{s}.ringDevice(l.Place.Branch, l.Phone(), l.Out.URI, l.Path)
 	} else {
-		d.branchOf(l).Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: l.Place.Shed})
+		d.branchOf(l).Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: shed})
 	}
 	s.leave(l)
 	return true

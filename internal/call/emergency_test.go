@@ -182,9 +182,10 @@ func TestEmergencyCallIsNotRefusedForItsBody(t *testing.T) {
 				spare.OnRequest = func(*sipgo.Request) (int, string) { return 486, "" }
 				w.refused(desk.DialWith("911", c.body), 486, "busy")
 				invites := append(first.Requests(sipgo.INVITE), spare.Requests(sipgo.INVITE)...)
-				expect(w, "the INVITEs", len(invites), 3)
+				wider := strings.Count(c.body, description) // A caller's own codecs are first widened.
+				expect(w, "the INVITEs", len(invites), 3+wider)
 				for i, invite := range invites {
-					expect(w, "the location", strings.Contains(string(invite.Body()), document), i != 1)
+					expect(w, "the location", strings.Contains(string(invite.Body()), document), i != 1+wider)
 				}
 			})
 		})

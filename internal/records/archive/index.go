@@ -32,7 +32,7 @@ func indexOfRecords(name, columns, entry string) index {
 	return index{"records", name, columns, "EXISTS (SELECT 1 FROM records NOT INDEXED WHERE rowid = i.rowid AND (" + columns + ") = (" + entry + "))"}
 }
 
-// checkRange fails if an entry from low to high, or next to them, is damaged. A scan passes over an entry whose damaged key is
+// checkRange fails if an entry from low to high, or next to them, is damaged or missing. A scan passes over an entry whose damaged key is
 // before its start, and ends at one whose key is past its end. So there is one from each side, and neither has an end.
 func (d *database) checkRange(ctx context.Context, x index, low, high key) (err error) {
 	defer d.noteDamage(&err)
@@ -44,8 +44,10 @@ func (d *database) checkRange(ctx context.Context, x index, low, high key) (err 
 	up := scan(">", parameters[0], parameters[1], x.columns)
 	down := scan("<", parameters[1], parameters[0], strings.ReplaceAll(x.columns, ",", " DESC,")+" DESC")
 	var sound bool
-	if err := d.reader.QueryRowContext(ctx, "SELECT "+up+" AND "+down, slices.Concat(low, high)...).Scan(&sound); err != nil || sound {
+	if err := d.reader.QueryRowContext(ctx, "SELECT "+up+" AND "+down, slices.Concat(low, high)...).Scan(&sound); err != nil {
 		return err
+	} else if sound {
+		return d.checkPages(ctx, x, low, high)
 	}
 	return fmt.Errorf("%w: the index %s disagrees with the records", errDamaged, x.name)
 }

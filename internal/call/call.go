@@ -75,6 +75,9 @@ type call struct {
 
 	Verifying *verification `cbor:"160,keyasint,omitempty" level:"2"`
 
+	// Rounds counts the calls with this one's two numbers that a program has answered, since they may be a loop.
+	Rounds Scope `cbor:"213,keyasint,omitempty" level:"3"`
+
 	// Offered says that its owner has given it up, so that the next epoch is no takeover.
 	Offered bool `cbor:"70,keyasint,omitempty"`
 
@@ -122,6 +125,9 @@ func (c *call) Deadline() time.Time {
 	}
 	if c.Hunt != nil {
 		next = txn.Earliest(next, c.Hunt.Deadline(), c.Hunt.Sleepers.deadline())
+	}
+	if c.Script != nil {
+		next = txn.Earliest(next, c.limits.rounds.countAt)
 	}
 	if c.Transfer != nil {
 		next = txn.Earliest(next, c.Transfer.Until)

@@ -29,6 +29,9 @@ func sendBack(carrier *end, number string, keepsHistory bool) {
 				c.Refuse(back.Status, "")
 			case c.State == calltest.Down:
 				back.HangUp()
+			case back.State == calltest.Up && c.State != calltest.Up:
+				c.Answer()
+				fallthrough
 			default:
 				carrier.After(20*time.Millisecond, watch)
 			}
@@ -164,4 +167,38 @@ func TestSilentLegsAreKeptUntilTheyHoldSomethingUp(t *testing.T) {
 			expect(w, "the caller", a.State, calltest.Up)
 		})
 	}
+}
+
+func announceThenForward(t *directory.Tenant) {
+	t.Menus[0] = directory.Menu{Extension: "500", Greeting: "main", NoInput: outside}
+}
+
+func TestALoopThroughAnAnnouncementLeavesTheLinesFree(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(announceThenForward)
+		mobile := w.carrier("first")
+		sendBack(mobile, mainNumber, false)
+		mobile.Dial(mainNumber)
+		w.wait(25 * time.Second)
+		expect(w, "the calls to the mobile", len(mobile.Requests("INVITE")), 8)
+		w.wait(time.Minute)
+		expect(w, "those a minute later", len(mobile.Requests("INVITE")), 8)
+	})
+}
+
+func TestABusyForwardAfterAnAnnouncementIsNoLoop(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(announceThenForward)
+		from, service := w.carrier("second"), w.carrier("first")
+		service.OnCall = func(c *calltest.Call) { c.Ring(); w.after(3*time.Second, c.Answer) }
+		for range 40 {
+			from.Dial(mainNumber)
+			w.wait(time.Second)
+		}
+		w.wait(40 * time.Second)
+		expect(w, "the calls put through", len(service.Calls), 40)
+		for _, c := range from.Calls {
+			expect(w, "a caller", c.State, calltest.Up)
+		}
+	})
 }

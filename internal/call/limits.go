@@ -18,6 +18,13 @@ const limitCause = "limit"
 // limits holds a call to the limits on concurrent calls. A new owner can do without its state.
 type limits struct {
 	counting bool // A Counted is on its way, and first INVITEs wait for it.
+	rounds   rounds
+}
+
+// mayCount reports whether another count may be asked for.
+func (m *limits) mayCount(now time.Time) bool {
+	txn.Expired(&m.rounds.countAt, now)
+	return !m.counting && m.rounds.countAt.IsZero()
 }
 
 func tenantScope(l *leg.Leg) Scope { return Scope("tenant/" + l.Party.Tenant) }
@@ -36,7 +43,7 @@ func (c *call) usesOf(l *leg.Leg) (uses []Scope) {
 	if c.forwards(l) {
 		uses = append(uses, c.forwardScope())
 	}
-	return uses
+	return append(uses, c.roundScopes(l)...)
 }
 
 func (c *call) Uses() (uses []Scope) {
@@ -68,8 +75,13 @@ func (m *limits) counted(s *step, e Counted) {
 		trunk, _ := s.Directory.Trunk(l.Trunk)
 		tenantLines, trunkLines := cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls), cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
 		tenantFull, trunkFull := !l.Party.Feature && uses[tenantScope(l)] > tenantLines, uses[trunkScope(l)] > trunkLines
-		waits := s.forwards(l) && s.othersForwards(uses) >= max(min(tenantLines, trunkLines)/forwardShare, minForwards)
-		if !tenantFull && !trunkFull && !waits || s.exemptFromCounts(l) {
+		share := max(min(tenantLines, trunkLines)/forwardShare, minForwards)
+		waits := s.forwards(l) && s.othersForwards(uses) >= share
+		if s.exemptFromCounts(l) {
+			continue
+		}
+		if !tenantFull && !trunkFull && !waits {
+			l.Place.Counted = l.Ours || s.Script == nil || !m.rounds.holdsBack(s, uses, share)
 			continue
 		}
 		for _, scope := range s.usesOf(l) {

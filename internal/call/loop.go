@@ -6,6 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
@@ -52,6 +53,49 @@ func (d *dialler) awaitTurn(s *step, l *leg.Leg) {
 	}
 	d.Progress = cmp.Or(d.Progress, sipgo.StatusRinging)
 	s.leave(l)
+}
+
+// An announcement answers each round of a loop before it sends the next, so no forward is left unanswered. There the new
+// call itself waits, unanswered, while one of many such forwards rings. In a loop, that one waits for it in turn.
+
+// rounds is what a new owner can do without.
+type rounds struct {
+	since, countAt time.Time
+	ringing        int
+}
+
+// noteAnswering is for a caller whom a program is about to answer.
+func (s *step) noteAnswering(l *leg.Leg) {
+	if s.View.Level >= level.Three && !l.Ours && l.State == leg.Ringing && limited(l) {
+		s.Rounds = Scope("round/" + s.Record.Tenant + "/" + l.Party.Number + "/" + s.Record.To)
+	}
+}
+
+// roundScopes counts the forwards of answered callers and the callers who wait, and apart those of both that are no ringing forward.
+func (c *call) roundScopes(l *leg.Leg) []Scope {
+	switch {
+	case c.Rounds == "" || !limited(l) || l.Party.Feature || !l.Ours && l.State != leg.Ringing:
+		return nil
+	case l.Calling():
+		return []Scope{c.Rounds}
+	}
+	return []Scope{c.Rounds, quietRounds + c.Rounds}
+}
+
+const quietRounds = "quiet-"
+
+// holdsBack reports whether a caller is not to be answered yet, and refuses one that has waited too long.
+func (r *rounds) holdsBack(s *step, uses map[Scope]int, share int) bool {
+	ringing := uses[s.Rounds] - uses[quietRounds+s.Rounds]
+	if uses[s.Rounds] <= share || ringing < max(r.ringing, 1) {
+		return false
+	}
+	if r.since, r.ringing = cmp.Or(r.since, s.Now), ringing; s.Now.Sub(r.since) >= forwardWait {
+		s.end(routing.Loop, s.Now)
+	} else {
+		r.countAt = s.Now.Add(forwardPoll)
+	}
+	return true
 }
 
 // keepsReturning reports whether the carrier's headers show that the dialled number has sent the call out again and again.

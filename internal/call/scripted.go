@@ -61,6 +61,7 @@ func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *d
 	}
 	s.Script, l.Session.RefusesChange = next, false
 	l.PresumeKeypad()
+	s.noteAnswering(l)
 }
 
 func (s *step) endScript() {
@@ -150,7 +151,7 @@ func (s *step) settleScript() {
 	}
 	effects := p.Advance(p.world(s, l), p.Program.running())
 	s.NoteIf(effects.Save, leg.Scripted)
-	s.NoteIf(s.awaitsCount(l) && !s.limits.counting, leg.Admission)
+	s.NoteIf(s.limits.mayCount(s.Now) && s.awaitsCount(l), leg.Admission)
 	if p.Answering && s.Transfer != nil {
 		transfers{s}.made(nil)
 		s.Pair = pairing.Pair{l.ID}

@@ -3049,6 +3049,7 @@ paths:
           name: q
           schema:
             description: Part of any party. Unless it is a number, also part of the id, the SIP Call-ID or the tenant.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -3391,6 +3392,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -3680,6 +3682,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -3914,6 +3917,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -4232,6 +4236,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -4525,6 +4530,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -4574,6 +4580,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -4672,6 +4679,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -4734,6 +4742,7 @@ paths:
           name: q
           schema:
             description: Part of any party.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -4907,6 +4916,7 @@ paths:
           name: q
           schema:
             description: A call's id, or part of a SIP Call-ID, the tenant or any party. A phone number may be written with punctuation.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -5010,6 +5020,7 @@ paths:
           name: q
           schema:
             description: A call's id, or part of a SIP Call-ID, the tenant or any party. A phone number may be written with punctuation.
+            maxLength: 255
             type: string
         - description: A row for each leg, in place of one for each call.
           explode: false
@@ -5314,6 +5325,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -5363,6 +5375,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -5823,6 +5836,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":
@@ -6091,6 +6105,7 @@ paths:
           name: q
           schema:
             description: Part of the destination or of its name.
+            maxLength: 255
             type: string
         - description: Describe these destinations, in place of a search.
           explode: false
@@ -7854,6 +7869,7 @@ paths:
           name: q
           schema:
             description: Part of the name, extension or number.
+            maxLength: 255
             type: string
       responses:
         "200":

@@ -54,6 +54,14 @@ func (id RequestID) deciding(txn store.Txn, r receipt) store.Txn {
 	return txn
 }
 
+// Once commits a transaction outside the provisioning, unless a copy of the request has been carried out.
+func (p *Provisioning) Once(ctx context.Context, id RequestID, txn store.Txn) (store.Result, error) {
+	if err := p.sweep(ctx); err != nil {
+		return store.Result{}, err
+	}
+	return p.config.Store.Do(ctx, id.deciding(txn, receipt{}))
+}
+
 func expiryKey(at time.Time) string { return fmt.Sprintf("%s%016x/", expiryPrefix, at.Unix()) }
 
 // receiptOf returns nil for a request that is not decided.

@@ -129,7 +129,7 @@ func TestAFullOrHungMajorityRefusesNewMessagesAndLosesNone(t *testing.T) {
 	s.members[1].hung.Lock()
 	begun.hangUp()
 	s.await("new messages are refused", refuses(true))
-	if s.call("acme").begun || !errors.Is(s.SetGreeting(t.Context(), begun.draft.Box, begun.said), voicemail.ErrUnavailable) {
+	if s.call("acme").begun || !errors.Is(s.SetGreeting(t.Context(), begun.draft.Box, begun.said, 1<<30), voicemail.ErrUnavailable) {
 		t.Error("a recording begins")
 	}
 	s.members[1].hung.Unlock()
@@ -141,7 +141,7 @@ func TestMessagesExpireAndLeaveWithTheirTenant(t *testing.T) {
 	s := newSite(t, nil)
 	s.provision(directory.File{}, 30)
 	old, others := s.call("acme").speak().confirm(), s.call("beta").speak().confirm()
-	nettest.Must(t, s.SetGreeting(t.Context(), old.draft.Box, old.said))
+	nettest.Must(t, s.SetGreeting(t.Context(), old.draft.Box, old.said, 1<<30))
 	s.ahead.Store(int64(2 * 24 * time.Hour))
 	young, late := s.call("acme").speak().confirm(), s.call("acme").speak()
 	s.awaitDisks(4, 1)  // A write waits only for a majority.

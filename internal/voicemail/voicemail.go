@@ -20,6 +20,8 @@ import (
 var (
 	// ErrNoMessage says that there is no such message, or no longer.
 	ErrNoMessage = errors.New("there is no such message")
+	// ErrOverQuota refuses a greeting.
+	ErrOverQuota = errors.New("the greeting would take the tenant past its storage_mb; delete some messages first")
 	// ErrUnavailable refuses new sound.
 	ErrUnavailable = errors.New("no majority of members can store sound; `stayline status` says why")
 )
@@ -98,34 +100,55 @@ func (m Mailboxes) Used(ctx context.Context, tenant notes.Tenant) (int64, error)
 }
 
 // SetGreeting replaces a mailbox's greeting.
-func (m Mailboxes) SetGreeting(ctx context.Context, box mailbox.Box, audio []byte) error {
+func (m Mailboxes) SetGreeting(ctx context.Context, box mailbox.Box, audio []byte, quota int64) error {
+	state, stateErr := m.State(ctx, box)
+	used, err := m.Used(ctx, box.Tenant)
+	if err = cmp.Or(stateErr, err); err != nil || used >= roomFor(state, len(audio), quota).N {
+		return cmp.Or(err, ErrOverQuota)
+	}
 	var random [12]byte
 	_, _ = rand.Read(random[:]) // Documented never to fail.
 	file := sounds.NewFile(sounds.ID{Call: ident.CallID(hex.EncodeToString(random[:]))}, audio)
 	if err := m.upload(ctx, []Item{{File: &file, Audio: audio}}); err != nil {
 		return err
 	}
-	return m.replaceGreeting(ctx, box, &file)
+	return m.replaceGreeting(ctx, box, &file, quota)
+}
+
+// roomFor is true while a new greeting, in place of the present one, keeps the tenant within its quota.
+func roomFor(state mailbox.State, bytes int, quota int64) notes.Condition {
+	if state.Greeting != nil {
+		bytes -= state.Greeting.Samples
+	}
+	return notes.Condition{Key: mailbox.UsedKey(state.Box.Tenant), Test: notes.Below, N: quota - int64(bytes) + 1}
 }
 
 // ClearGreeting goes back to the spoken one.
 func (m Mailboxes) ClearGreeting(ctx context.Context, box mailbox.Box) error {
-	return m.replaceGreeting(ctx, box, nil)
+	return m.replaceGreeting(ctx, box, nil, 0)
 }
 
-func (m Mailboxes) replaceGreeting(ctx context.Context, box mailbox.Box, file *sounds.File) error {
+func (m Mailboxes) replaceGreeting(ctx context.Context, box mailbox.Box, file *sounds.File, quota int64) error {
 	for {
 		state, err := m.State(ctx, box)
 		if err != nil || state.Greeting == nil && file == nil {
 			return err
 		}
-		results, err := m.Commit(ctx, state.SetGreeting(file))
+		txn := state.SetGreeting(file)
+		if file != nil {
+			txn.If = append(txn.If, roomFor(state, file.Samples, quota))
+		}
+		results, err := m.Commit(ctx, txn)
 		if err != nil || results[0].Done {
 			return err
 		}
 		if file != nil { // Only this very transaction can have ended so young a draft.
 			if page, err := m.Find(ctx, notes.Named(sounds.DraftKey(file.ID))); err != nil || len(page.Notes) == 0 {
 				return err
+			}
+			if results[0].Failed == mailbox.UsedKey(box.Tenant) {
+				_, err := m.Commit(ctx, uploadOf(*file).Discard())
+				return cmp.Or(err, ErrOverQuota)
 			}
 		}
 	}

@@ -1,11 +1,15 @@
-# A late copy of POST /v1/tokens, with the same Idempotency-Key, issues a token again after it was revoked
+# A late copy of a request undid a token's revocation
 
-**Open.** Rank 3. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** the copy gets a second token, which works, and the revoked name is listed again.
+**How it showed.** The copy of a `POST /v1/tokens` got a second token, which worked.
 
-**Cause, as read in the code:** operation/admin/issuing.go keeps what it knows of a request only in the token's own entry, which revokeToken deletes.
+**Cause.** Only the token's own entry remembered the request, and the revocation deleted it.
 
-**Test.** [The script](../../test/repro/api-copy-of-request-undoes-revocation) has the steps, and is expected to fail.
+**Fix.** The request leaves a receipt for a day, as a change does. A copy that finds the receipt and no token gets 409.
+
+**Test.** `TestNoCopyOfARequestUndoesARevocation`.
+
+**Cost.** Issuing a token takes one more read of the store.

@@ -1,11 +1,15 @@
-# A repeated DELETE with If-Match deletes the tenant that has been added since under the same name, with all of its phones
+# A repeated DELETE with If-Match deleted a namesake
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** 200, and the new tenant, its phones and its sound are gone.
+**How it showed.** A tenant was deleted, and added again with the same settings. The repeated request deleted it too, with all its phones.
 
-**Cause, as read in the code:** operation/admin/preconditions.go, entityTag hashes only the stored settings, and not the time of the name's last deletion.
+**Cause.** An entity tag hashed only the stored settings.
 
-**Test.** [The script](../../test/repro/api-if-match-deletes-namesake) has the steps, and is expected to fail.
+**Fix.** It also hashes when the tenant's name was last deleted, and [how often the thing's name was](../names-used-again.md). A `conditional` that is neither true nor false is now refused too.
+
+**Test.** `TestNoTagFitsANamesake`.
+
+**Cost.** During an upgrade, old and new nodes give different tags for a tenant whose name was used before, which can cause a needless 412. Namesakes other than tenants are told apart only from level 3.

@@ -1,11 +1,15 @@
-# After a tenant is deleted and added again, a stream of its events gives none of the new ones, and no `gap`
+# A namesake's events were skipped without a gap
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** both get only comments. The open one never gets an event again, and the other skips as many as the old tenant had.
+**How it showed.** After a tenant was deleted and added again, an open stream got only comments, and a resumed one skipped events.
 
-**Cause, as read in the code:** events/feed/feed.go: a Follower keeps the deleted tenant's log, the id's Since goes by name alone, and Next has no case for an id past the log's end.
+**Cause.** The open stream stayed on the dead log. An id did not say which log it was from, and one past the end was accepted.
 
-**Test.** [The script](../../test/repro/api-namesakes-events-skipped-without-gap) has the steps, and is expected to fail.
+**Fix.** A stream ends once its tenant has a successor. The first part of an id is never earlier than the last deletion of the name, and an id past the log's end gives `gap`.
+
+**Test.** `TestAPositionInAnotherLogGivesAGap` and `TestAStreamOfEventsEndsOnceItsTenantHasASuccessor`.
+
+**Cost.** During an upgrade, the stream of such a tenant may get a needless `gap` when it changes nodes.

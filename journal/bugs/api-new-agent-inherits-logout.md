@@ -1,11 +1,15 @@
-# A new phone at a deleted agent's extension is logged out, as that agent was, and its queue never rings it
+# A new phone inherited a deleted agent's logout
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** the new agent has the status "out", and the customer waits while the phone is registered and idle.
+**How it showed.** A new queue never rang the new phone at that extension.
 
-**Cause, as read in the code:** the status is a note under the tenant and extension (call/queue/login.go), which only a login or the tenant's deletion removes.
+**Cause.** A status is a note under the tenant and extension, which the phone's deletion left.
 
-**Test.** [The script](../../test/repro/api-new-agent-inherits-logout) has the steps, and is expected to fail.
+**Fix.** Before a change adds a phone, it deletes [what an earlier agent left there](../names-used-again.md).
+
+**Test.** `TestANewPhoneInheritsNoStatus`.
+
+**Cost.** Such a change reads the ledger once for each of its tenants, and fails if the ledger does not answer.

@@ -1,11 +1,15 @@
-# The meeting of a deleted room goes on out of the API's reach, and a new room at its extension, with another PIN, puts its callers into it
+# A new room joined a deleted room's meeting
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** the outsider, who never knew the new PIN, hears all that is said in the new room.
+**How it showed.** An outside caller in a deleted room heard the next room at that extension, whose PIN it had never given.
 
-**Cause, as read in the code:** call/room, Of names a meeting by tenant and extension alone, and only the door (party.go) checks that the room exists.
+**Cause.** A meeting was named by its tenant and extension alone.
 
-**Test.** [The script](../../test/repro/api-new-room-joins-deleted-meeting) has the steps, and is expected to fail.
+**Fix.** The provisioning [counts the deletions of each name](../names-used-again.md). A meeting's name has that count, and each party keeps the one under which it was let in.
+
+**Test.** `TestANewRoomHasAMeetingOfItsOwn`.
+
+**Cost.** Deletions are counted only from level 3, so the bug remains until `upgrade finish`. Each deleted name keeps a small entry until its tenant is deleted.

@@ -1,11 +1,15 @@
-# Greetings that are uploaded at the same time take a tenant far past its `storage_mb`
+# Greetings that came together passed the quota
 
-**Open.** Rank 3. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** five to eleven are stored, at several times the quota.
+**How it showed.** Twelve uploads took a tenant with `storage_mb: 3` to as much as 26 MB.
 
-**Cause, as read in the code:** operation/admin/mailboxes.go, putGreeting reads what is used before the upload, and the transaction that adds the greeting has no condition on it.
+**Cause.** The quota was checked only before the upload.
 
-**Test.** [The script](../../test/repro/api-parallel-greetings-pass-quota) has the steps, and is expected to fail.
+**Fix.** The transaction that sets the greeting has the quota as a condition. A refused upload is discarded.
+
+**Test.** `TestGreetingsThatComeTogetherKeepToTheQuota`.
+
+**Cost.** None that is known.

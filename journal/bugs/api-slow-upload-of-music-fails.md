@@ -1,11 +1,15 @@
-# Music or a menu's greeting cannot be uploaded if that takes over 10 s, though sound is allowed a minute
+# A slow upload of music was cut off
 
-**Open.** Rank 3. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** the request is cut off after 10 s, each time. A mailbox's greeting that takes as long is accepted.
+**How it showed.** Ten minutes of music at 6 Mbit/s were cut off after 10 s.
 
-**Cause, as read in the code:** operation/admin/things.go, addCollection raises `maxBody` for tenants, menus and queues, but gives them no soundTimeout.
+**Cause.** Tenants, menus and queues had the size that sound needs, but not the time.
 
-**Test.** [The script](../../test/repro/api-slow-upload-of-music-fails) has the steps, and is expected to fail.
+**Fix.** They have a minute, as a greeting does.
+
+**Test.** `TestEachLargeBodyHasTheTimeForSound`.
+
+**Cost.** Such a write waits up to a minute if the store loses its majority in the middle of it.

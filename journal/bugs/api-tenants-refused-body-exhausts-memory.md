@@ -1,11 +1,17 @@
-# A tenant's token makes a server take gigabytes of memory with requests that are within the limits on bodies, and are refused in the end
+# A tenant's refused requests exhausted a node's memory
 
-**Open.** Rank 1. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the API and had written none of it.
 
-**How it showed:** the node passes 3,000 MB within seconds, with a quarter of the requests that the token may make.
+**How it showed.** Four PATCHes of a queue, each with ten million agents in under 32 MiB, took a node past 3 GB.
 
-**Cause, as read in the code:** probably operation/admin/patch.go decodes the body into `any`, and then again four times; provision/directory/queue.go goes through the whole list after `listed` has refused its length.
+**Cause.** A body was limited only in bytes. A value of three bytes takes about a hundred to decode, and a patch is decoded several times.
 
-**Test.** [The script](../../test/repro/api-tenants-refused-body-exhausts-memory) has the steps, and is expected to fail.
+**Fix.** The values of a body are counted before it is decoded, and more than 100,000 are refused. One token may have 64 MiB of large bodies at a node at once. Three more things that had no limit got one: what a tenant's token may provision, a search, and the numbers in an order.
+
+**Test.** `TestAHugeRequestIsRefusedBeforeItIsDecodedOrMerged`, `TestATokenHasFewLargeBodiesAtOnce` and `TestATenantsTokenAddsNothingPastItsShare`. `TestAllThatATenantCanWriteHasALimit` walks the API's description, and found the numbers in orders.
+
+**Cost.** Large uploads side by side may get 429. A PATCH of a tenant with tens of thousands of phones must become a PUT.
+
+**On the way.** Letting large bodies wait was rejected. On HTTP/2 the unread ones would use up the connection's window, and stall the one whose turn it is.

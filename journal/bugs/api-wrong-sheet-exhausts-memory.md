@@ -1,5 +1,17 @@
-# A wrong sheet exhausts a node's memory
+# A wrong sheet exhausted a node's memory
 
-**Open.** Found by a model that tested the API and had written none of it. `test/repro/api-wrong-sheet-exhausts-memory` shows it.
+**Fixed.**
 
-A dry run of 16 MB of short rows takes a node past 3 GB. `Snapshot.With` was made to stop at the twentieth mistake (`TestWorkEndsWithARefusal`), and the node still passed 3 GB. So the memory probably goes to reading the rows, in `base/sheet` and `provision/source`.
+**Who found it.** A model that tested the API and had written none of it.
+
+**How it showed.** The dry run of 16 MB of short rows took a node past 3 GB.
+
+**Cause.** Each row was kept twice, at hundreds of bytes however short it was, in lists that grew by copying, before any row was checked.
+
+**Fix.** A file has at most 2,500,000 rows, which are counted first. Reading stops at the twentieth row without an extension or a number, and the second list is made at its full size.
+
+**Test.** `TestALargeWrongSheetIsRefusedBeforeItsRowsAreKept`.
+
+**Cost.** A larger file must be divided. Rows without an extension are reported before other mistakes.
+
+**On the way.** Stopping `Snapshot.With` at the twentieth mistake did not help by itself, since the memory was taken before it ran.

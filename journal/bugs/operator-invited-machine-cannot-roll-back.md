@@ -1,11 +1,15 @@
-# A machine that was invited before `upgrade finish` cannot be rolled back: the earlier release stops with status 2, and systemd leaves it down
+# An invited machine could not be rolled back
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** the invited node exits with 2: unknown field "wss_port". Nobody has written that setting. Every run.
+**How it showed.** Its earlier release exited with 2, for the unknown field `wss_port`.
 
-**Cause, as read in the code:** `invite` copies the inviting node's settings after config.Load has filled in the defaults (WithDefaults, internal/base/config/load.go; Extend,
+**Cause.** `invite` copied the inviting node's settings after their defaults had been filled in.
 
-**Test.** [The script](../../test/repro/operator-invited-machine-cannot-roll-back) has the steps, and is expected to fail.
+**Fix.** An invitation leaves out every setting that has its default, whichever those come to be.
+
+**Test.** `TestAnInvitedMachineGetsNoSettingThatNobodyWrote`.
+
+**Cost.** None that is known.

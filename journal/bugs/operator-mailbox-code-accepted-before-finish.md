@@ -1,11 +1,15 @@
-# Before `upgrade finish` the new destination `*98` is accepted. After a roll-back, no backup can be restored and none of the tenant's phones deleted
+# A mailbox's code was accepted as a destination too early
 
-**Open.** Rank 2. No fix has been finished.
+**Fixed.**
 
 **Who found it.** A model that tested the operator's tools and had written none of it.
 
-**How it showed:** `apply` succeeds at level 1. After the roll-back, restore exits with 2 ("there is no phone *98 of acme"), and the deletion gets 422 ("still needs phone *98").
+**How it showed.** `*98` was accepted at level 1. After a roll-back, no backup could be restored.
 
-**Cause, as read in the code:** Change.Fits (internal/provision/directory/level.go) looks only at fields' tags, while Snapshot.leads (references.go) accepts `*97` and `*98` at any level.
+**Cause.** The level was checked by fields' tags, and this is a new value of an old field.
 
-**Test.** [The script](../../test/repro/operator-mailbox-code-accepted-before-finish) has the steps, and is expected to fail.
+**Fix.** Below level 2, a change is refused if it leads to `*97` or `*98` and the tenant has no such extension.
+
+**Test.** `TestAMailboxsCodeIsNoDestinationBelowItsLevel`.
+
+**Cost.** None that is known.

@@ -20,6 +20,8 @@ import (
 type Column struct {
 	Name     string
 	Required bool
+	// Naming cells say what their row is for, and so are never empty.
+	Naming bool
 	// Exact cells, such as passwords, are never tidied or quoted in a message.
 	Exact bool
 	// Dialled cells may be 0, which elsewhere is what a formula makes of an empty cell.
@@ -76,6 +78,9 @@ func Read(path string, raw []byte, layouts ...Layout) (*Table, error) {
 	if strings.Contains(text, `="`) {
 		text = bareFormula.ReplaceAllString(text, `$1"=""$2"""`)
 	}
+	if filledLines(text) > maxRows {
+		return nil, t.mistake(0, "the file has more than %d rows; divide it into several", maxRows)
+	}
 	reader, err := t.skipTitles(text, layouts)
 	if err != nil {
 		return nil, err
@@ -83,7 +88,21 @@ func Read(path string, raw []byte, layouts ...Layout) (*Table, error) {
 	return t, t.readRows(reader, layouts[t.Layout])
 }
 
-const maxTitleRows = 50
+const (
+	maxTitleRows = 50
+	// maxRows bounds memory, of which a row takes hundreds of bytes however short it is.
+	maxRows     = 2_500_000
+	maxMistakes = 20
+)
+
+func filledLines(text string) (count int) {
+	for line := range strings.Lines(text) {
+		if line != "\n" {
+			count++
+		}
+	}
+	return count
+}
 
 // skipTitles returns a reader that stands before the first header, with the separator that names the most.
 // That passes over titles and Excel's "sep=;".
@@ -131,10 +150,11 @@ func (t *Table) readRows(reader *csv.Reader, layout Layout) error {
 	columns := layout.Columns
 	var h header
 	var above []string
-	for {
+	var unnamed []error
+	for len(unnamed) < maxMistakes {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return nil
+			break
 		}
 		if parse, ok := errors.AsType[*csv.ParseError](err); ok {
 			return t.mistake(parse.StartLine, `a quote is out of place; put the whole cell in quotes and double each quote inside it, as in "a""b"`)
@@ -168,7 +188,11 @@ func (t *Table) readRows(reader *csv.Reader, layout Layout) error {
 					return t.mistake(line, "%v", err)
 				}
 			}
+			if columns[i].Naming && row[i] == "" {
+				unnamed = append(unnamed, t.mistake(line, "%s is missing", columns[i].Name))
+			}
 		}
 		t.Rows, t.Lines, t.places, above = append(t.Rows, row), append(t.Lines, line), append(t.places, h.places), cells
 	}
+	return errors.Join(unnamed...)
 }

@@ -27,7 +27,10 @@ func (p *Party) enter(w script.World, last script.Outcome) []script.Verb {
 	case !exists || last.Failed():
 		return leave(spoken.Failure, routing.Unavailable)
 	case p.Stage == atDoor:
+		p.Earlier = earlier(w.Directory, w.Tenant, p.Extension)
 		return p.checkPIN(w, settings, last)
+	case p.Earlier < earlier(w.Directory, w.Tenant, p.Extension):
+		return leave(spoken.Failure, routing.Unavailable)
 	case last.Result.Done:
 		return p.welcome(w, settings)
 	case last.Of == script.Asks:

@@ -15,8 +15,20 @@ import (
 // Room names a room in the ledger. It has a note with its Meeting, and a hold for each party, in the order of their joining.
 type Room string
 
-// Of returns a room of the present tenant of that name.
-func Of(dir notes.Directory, tenant, extension string) Room {
+// Of returns the present room at an extension of a present tenant.
+func Of(dir directory.Directory, tenant, extension string) Room {
+	return named(dir, tenant, extension, earlier(dir, tenant, extension))
+}
+
+// earlier counts the deleted rooms at an extension. Each had a name of its own, under which its meeting may go on.
+func earlier(dir directory.Directory, tenant, extension string) uint64 {
+	return dir.Deletions(directory.Ref{Kind: directory.KindRoom, Tenant: tenant, Name: extension})
+}
+
+func named(dir notes.Directory, tenant, extension string, earlier uint64) Room {
+	if earlier > 0 {
+		extension = fmt.Sprintf("%s~%d", extension, earlier)
+	}
 	return Room(notes.TenantOf(dir, tenant).Key("room/" + extension + "/"))
 }
 

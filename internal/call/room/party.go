@@ -60,11 +60,15 @@ type Party struct {
 	cluster.InRoom `cbor:"4,keyasint"`
 	// Meeting is the one that it is in, or is trying to open or join. While it is locking, Locked is what it wants.
 	Meeting Meeting `cbor:"6,keyasint,omitzero"`
+	// Earlier is how many rooms at the extension were deleted before the one that let it in.
+	Earlier uint64 `cbor:"20,keyasint,omitempty" level:"3"`
 	// News is what it has yet to be told of an order.
 	News media.Sounds `cbor:"7,keyasint,omitempty"`
 }
 
-func (p *Party) room(w script.World) Room { return Of(w.Directory, w.Tenant, p.Extension) }
+func (p *Party) room(w script.World) Room {
+	return named(w.Directory, w.Tenant, p.Extension, p.Earlier)
+}
 
 func (p *Party) seated() bool { return p != nil && p.Stage >= sitting && p.Stage != removed }
 

@@ -63,7 +63,7 @@ type Item struct {
 type Follower struct {
 	feed   *Feed
 	tenant notes.Tenant
-	// At is after the last item that Next gave. It may be set to one that another node gave.
+	// At is after the last item that Next gave.
 	At Position
 }
 
@@ -75,7 +75,7 @@ func (f *Feed) Follow(ctx context.Context, tenant notes.Tenant) (*Follower, erro
 	for {
 		page, err := f.Book.Find(ctx, notes.Named(log.Head()))
 		if last := notes.Count(page.Value(log.Head())); last > 0 {
-			since, err := f.keepFollowed(ctx, tenant.Name)
+			since, err := f.since(ctx, tenant)
 			return &Follower{f, tenant, Position{since, last}}, err
 		}
 		if err == nil {
@@ -85,6 +85,20 @@ func (f *Feed) Follow(ctx context.Context, tenant notes.Tenant) (*Follower, erro
 			return nil, err
 		}
 	}
+}
+
+// Resume goes on from a position that any node gave. The next item is a gap if the log has not come so far.
+func (r *Follower) Resume(from Position) {
+	if from.Number > r.At.Number {
+		from.Since = 0
+	}
+	r.At = from
+}
+
+// since is no earlier than the tenant's log, so that no position in a namesake's passes for one in it.
+func (f *Feed) since(ctx context.Context, tenant notes.Tenant) (int64, error) {
+	since, err := f.keepFollowed(ctx, tenant.Name)
+	return max(since, tenant.After), err
 }
 
 // keepFollowed returns the Since of the tenant's cluster.Followed, which it makes or lengthens if need be.
@@ -124,7 +138,7 @@ func renewal(view *cluster.View, tenant string, now time.Time) store.Txn {
 func (r *Follower) Next(ctx context.Context, wait time.Duration) ([]Item, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait+patience)
 	defer cancel()
-	since, err := r.feed.keepFollowed(ctx, r.tenant.Name)
+	since, err := r.feed.since(ctx, r.tenant)
 	for until := time.Now().Add(wait); err == nil && time.Now().Before(until); {
 		var last int64
 		switch last, err = r.feed.last(ctx, events.LogOf(r.tenant)); {

@@ -107,3 +107,18 @@ func TestAFollowerIsToldOfEachWayToMissEvents(t *testing.T) {
 		})
 	}
 }
+
+func TestAPositionInAnotherLogGivesAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		former := s.follow(acme).At
+		time.Sleep(time.Second)
+		for tenant, from := range map[notes.Tenant]Position{{Name: "acme", After: clock.Now().UnixMilli()}: former, acme: {former.Since, former.Number + 5}} {
+			resumed := s.follow(tenant)
+			resumed.Resume(from)
+			s.expect(resumed, "[gap]")
+			s.add(tenant, "new")
+			s.expect(resumed, "[new]")
+		}
+	})
+}

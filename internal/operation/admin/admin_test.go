@@ -238,9 +238,9 @@ func TestAnAllowanceLimitsTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		share, granted := newAllowance(), 0
 		for range 10_001 {
-			if share.begin() {
+			if share.begin(0) {
 				granted++
-				share.end()
+				share.end(0)
 			}
 			time.Sleep(time.Millisecond)
 		}

@@ -18,6 +18,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
@@ -48,25 +49,6 @@ func (in *changeInput) request(grant api.Grant) (provision.RequestID, error) {
 	sum := sha256.New()
 	err := json.NewEncoder(sum).Encode([]any{grant.Name, in.Key, in.Body})
 	return provision.RequestID(hex.EncodeToString(sum.Sum(nil))), err
-}
-
-// decodeBody also notes the settings that a body gives a tenant as their defaults.
-func decodeBody(data []byte, into any) error {
-	if err := decodeStrictly(data, into); err != nil {
-		return err
-	}
-	switch body := into.(type) {
-	case *directory.Change:
-		return body.File.NoteGiven(func(given *directory.GivenFile) error {
-			return json.Unmarshal(data, &struct{ File *directory.GivenFile }{given})
-		})
-	case *directory.Tenant:
-		var given directory.GivenFields
-		err := json.Unmarshal(data, &given)
-		body.Note(given)
-		return err
-	}
-	return nil
 }
 
 // provisioningAPI reads and changes the provisioning.
@@ -110,6 +92,9 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 	// A tenant's tokens go with it. That is done before each change too, so that none outlives a crash to see its name reused.
 	tokens, allow := s.tokens.ofTenants(), options.Allow
 	options.Allow = func(snapshot *directory.Snapshot) error {
+		if err := s.upgrade.allows(ctx, func(l level.Level) error { return snapshot.Admits(change, l) }); err != nil {
+			return err
+		}
 		if err := revokeOrphans(ctx, s.Store, tokens, snapshot); err != nil || allow == nil {
 			return err
 		}
@@ -118,7 +103,11 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 	if err := s.upgrade.allows(ctx, change.Fits); err != nil {
 		return api.Changed{}, err
 	}
+	change.Level, change.By = s.View().Level, grantOf(ctx).Tenant
 	change, err := s.datingNamesakes(ctx, change)
+	if err == nil && !options.DryRun && !change.Restored {
+		err = s.forgetFormerAgents(ctx, change)
+	}
 	if err != nil {
 		return api.Changed{}, err
 	}

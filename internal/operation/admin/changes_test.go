@@ -82,3 +82,22 @@ func TestAQueryThatDoesNotDecodeIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAMailboxsCodeIsNoDestinationBelowItsLevel(t *testing.T) {
+	h := newHarness(t)
+	const number = "PATCH /v1/numbers/+12025550100"
+	h.expect(h.client, "hush", []exchange{
+		{number, `{"destination":"*98"}`, 422, "upgrade finish"},
+		{"PATCH /v1/tenants/acme/phones/100", `{"forward":{"busy":"*97"}}`, 422, "upgrade finish"},
+		{"POST /v1/changes", `{"numbers":[{"tenant":"acme","number":"+12025550100","destination":"*98"}]}`, 422, "upgrade finish"},
+		{"PUT /v1/tenants/acme", `{"phones":[{"extension":"*97","password":"x"}],"groups":[{"extension":"200","members":["*97"]}]}`, 200, ""},
+		{number, `{"destination":"*97"}`, 200, ""},
+	})
+	h.upgraded().expect(h.client, "hush", []exchange{{number, `{"destination":"*98"}`, 200, ""}})
+}
+
+func TestATenantThatIsListedTwiceHasOneParking(t *testing.T) {
+	h := newHarness(t).upgraded()
+	const first, second = `{"name":"acme","parking":{"extension":"700","slots":["701"]}}`, `{"name":"acme","parking":{"extension":"710","slots":["711"]}}`
+	h.expect(h.client, "hush", []exchange{{"POST /v1/changes", `{"file":{"tenants":[` + first + "," + second + "]}}", 422, "given earlier"}})
+}

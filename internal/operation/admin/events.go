@@ -72,18 +72,23 @@ func (s *eventsAPI) follow(ctx context.Context, in *eventsInput) (*huma.StreamRe
 		return nil, err
 	}
 	if resumes {
-		follower.At = last
+		follower.Resume(last)
 	}
-	return plain(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { sendEvents(ctx, w, follower) }))(ctx, nil)
+	succeeded := func() bool {
+		dir := s.provisioning.Provisioning.Current()
+		_, exists := dir.Tenant(tenant.Name)
+		return exists && tenant.Deleted(dir)
+	}
+	return plain(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { sendEvents(ctx, w, follower, succeeded) }))(ctx, nil)
 }
 
-// sendEvents ends the stream at any failure, since its reader then connects again.
-func sendEvents(ctx context.Context, w http.ResponseWriter, follower *feed.Follower) {
+// sendEvents ends the stream at any failure, and once a namesake has succeeded its tenant, since its reader then connects again.
+func sendEvents(ctx context.Context, w http.ResponseWriter, follower *feed.Follower, succeeded func() bool) {
 	w.Header().Set("Content-Type", "text/event-stream")
 	control := http.NewResponseController(w)
 	for text := fmt.Appendf(nil, "retry: 500\nid: %s\n\n", follower.At); ctx.Err() == nil; {
 		_ = control.SetWriteDeadline(time.Now().Add(slowReader))
-		if _, err := w.Write(text); err != nil || control.Flush() != nil {
+		if _, err := w.Write(text); err != nil || control.Flush() != nil || succeeded() {
 			return
 		}
 		items, err := follower.Next(ctx, eventBeat)

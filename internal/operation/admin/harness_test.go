@@ -207,11 +207,15 @@ func (h *harness) upgraded() *harness {
 }
 
 type memoryFiles struct {
-	audio sync.Map
-	full  atomic.Bool
+	audio  sync.Map
+	saving atomic.Pointer[func()]
+	full   atomic.Bool
 }
 
 func (m *memoryFiles) Save(_ context.Context, file sounds.File, audio []byte) error {
+	if saving := m.saving.Load(); saving != nil {
+		(*saving)()
+	}
 	if m.full.Load() {
 		return voicemail.ErrUnavailable
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/keys"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision"
 	"stayline/internal/store"
 )
 
@@ -48,11 +50,16 @@ func (s *tokensAPI) issueToken(ctx context.Context, in *issueInput) (issued api.
 	}
 	grant.CreatedAt = clock.Now().UTC()
 	key, salt := tokenPrefix+grant.Name, rand.Text()
-	result, err := s.Store.Do(ctx, store.Txn{
+	// The receipt outlives the token, so that no late copy undoes a revocation.
+	id := provision.RequestID(fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "token %q %q %q %t", grant.Name, request, grant.Tenant, grant.ReadOnly))))
+	result, err := s.provisioning.Provisioning.Once(ctx, id, store.Txn{
 		If: []store.Cond{{Key: key}}, Then: []store.Op{{Key: key, Value: codec.Encode(storedToken{grant, hashToken(tokenWith(salt)), salt})}}, Reads: []store.Query{{Key: key}},
 	})
 	if err != nil {
 		return issued, err
+	}
+	if len(result.Pages[0].Entries) == 0 {
+		return issued, refuse(http.StatusConflict, "the token of this request has been revoked; ask for another with a new Idempotency-Key")
 	}
 	for _, entry := range result.Pages[0].Entries {
 		stored, err := codec.Decode[storedToken](entry.Value)

@@ -100,18 +100,8 @@ func (s *voicemailAPI) putGreeting(ctx context.Context, in *greetingInput) (*non
 	if err != nil {
 		return nil, refuse(http.StatusUnprocessableEntity, "the greeting cannot be used: %v", err)
 	}
-	audio := g711.EncodeUlaw(samples)
-	used, err := s.Used(ctx, state.Box.Tenant)
-	if err != nil {
-		return nil, err
-	}
-	if state.Greeting != nil {
-		used -= int64(state.Greeting.Samples)
-	}
-	if tenant, _ := dir.Tenant(in.Tenant); used+int64(len(audio)) > tenant.Quota() {
-		return nil, refuse(http.StatusInsufficientStorage, "the greeting would take %s past its storage_mb; delete some messages first", in.Tenant)
-	}
-	return nil, voicemailRefusal(s.SetGreeting(ctx, state.Box, audio))
+	tenant, _ := dir.Tenant(in.Tenant)
+	return nil, voicemailRefusal(s.SetGreeting(ctx, state.Box, g711.EncodeUlaw(samples), tenant.Quota()))
 }
 
 type notesInput struct {

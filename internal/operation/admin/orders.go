@@ -27,8 +27,12 @@ type OrderTo struct {
 
 // needsLevelTwo refuses what a cluster below that level cannot do.
 func (s *upgradeAPI) needsLevelTwo(ctx context.Context, what string) error {
+	return s.needs(ctx, level.Two, what)
+}
+
+func (s *upgradeAPI) needs(ctx context.Context, least level.Level, what string) error {
 	return s.allows(ctx, func(l level.Level) error {
-		if err := l.Require(level.Two, what); err != nil {
+		if err := l.Require(least, what); err != nil {
 			return refuse(http.StatusConflict, "%v", err)
 		}
 		return nil

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"stayline/internal/base/codec"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
@@ -37,6 +39,11 @@ func cursorAfter(key string) string { return base64.RawURLEncoding.EncodeToStrin
 
 // search is a piece of text to look for, in any case.
 type search string
+
+// Schema implements huma.SchemaProvider.
+func (search) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeString, MaxLength: new(255)}
+}
 
 func (q search) in(fields ...string) bool {
 	wanted := strings.ToLower(string(q))

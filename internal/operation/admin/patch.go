@@ -19,8 +19,14 @@ import (
 // mergePatch is the body of a PATCH (RFC 7396): the fields to change, with null for those to clear.
 type mergePatch map[string]any
 
+// maxPatchFields bounds each object of a patch, since merging takes the square of its fields.
+const maxPatchFields = 1000
+
 // lower returns the patch with its fields in lower case at every depth, since they are decoded in any case but merged in one.
 func (p mergePatch) lower() (lower mergePatch, err error) {
+	if len(p) > maxPatchFields {
+		return nil, fmt.Errorf("an object has more than %d fields", maxPatchFields)
+	}
 	lower = mergePatch{}
 	for field, value := range p {
 		field = strings.ToLower(strings.ToUpper(field)) // The decoder folds as Unicode does, where "ſ" is an "s".

@@ -37,7 +37,7 @@ type newCallInput struct {
 
 func (s *callsAPI) place(ctx context.Context, in *newCallInput) (placed api.PlacedCall, _ error) {
 	tenant, err := scope(ctx, in.Body.Tenant)
-	if err = cmp.Or(err, s.provisioning.upgrade.needsLevelTwo(ctx, "placing a call")); err != nil {
+	if err = cmp.Or(err, checkDialled(in.Body.To), s.provisioning.upgrade.needsLevelTwo(ctx, "placing a call")); err != nil {
 		return placed, err
 	}
 	dir, err := s.provisioning.latest(ctx)
@@ -92,5 +92,16 @@ type transferInput struct {
 }
 
 func (s *callsAPI) transfer(ctx context.Context, in *transferInput) (none, error) {
+	if err := checkDialled(in.Body.Party, in.Body.To); err != nil {
+		return none{}, err
+	}
 	return none{}, s.order(ctx, in.OrderTo, order.Order{Action: order.Transfer, Party: in.Body.Party, To: in.Body.To})
+}
+
+func checkDialled(numbers ...string) error {
+	const most = 255
+	if slices.ContainsFunc(numbers, func(number string) bool { return len(number) > most }) {
+		return refuse(http.StatusUnprocessableEntity, "an extension or a number has at most %d bytes", most)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -40,7 +41,9 @@ func takePreconditions(operation *huma.Operation) {
 		request, _ := humago.Unwrap(call)
 		query := request.URL.Query()
 		given := preconditions{call.Header("If-Match"), call.Header("If-None-Match"), query.Has(conditional) && query.Get(conditional) != "false"}
-		query.Del(conditional) // The library refuses what the operation's input lacks.
+		if _, err := strconv.ParseBool(query.Get(conditional)); err == nil {
+			query.Del(conditional) // The library refuses what the operation's input lacks.
+		}
 		request.URL.RawQuery = query.Encode()
 		next(huma.WithValue(call, preconditionsKey{}, given))
 	})
@@ -55,6 +58,9 @@ func (s *provisioningAPI) entityTag(snapshot *directory.Snapshot, ref directory.
 	}
 	mac := hmac.New(sha256.New, s.Secret.Derive("entity tags"))
 	mac.Write(fmt.Appendf(nil, "%q%s", ref, stored))
+	if deleted, deletions := snapshot.DeletedAt(snapshot.Owner(ref)), snapshot.Deletions(ref); !deleted.IsZero() || deletions > 0 {
+		mac.Write(fmt.Appendf(nil, " %d %d", deleted.UnixMilli(), deletions)) // A namesake has other tags.
+	}
 	return fmt.Sprintf(`"%x"`, mac.Sum(nil)[:16])
 }
 

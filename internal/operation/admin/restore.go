@@ -52,12 +52,7 @@ func (s *provisioningAPI) markRestore(ctx context.Context, in *body[api.Restorat
 	if in.Body.Backup == "" || len(in.Body.Backup) > maxBackupName {
 		return known, refuse(http.StatusUnprocessableEntity, "backup must have between 1 and %d bytes", maxBackupName)
 	}
-	err := s.upgrade.allows(ctx, func(l level.Level) error {
-		if err := l.Require(level.Three, "the mark of a restore"); err != nil {
-			return refuse(http.StatusConflict, "%v", err)
-		}
-		return nil
-	})
+	err := s.upgrade.needs(ctx, level.Three, "the mark of a restore")
 	for read := (store.Cond{Key: restorationKey}); err == nil; {
 		var result store.Result
 		result, err = s.Store.Do(ctx, store.Txn{

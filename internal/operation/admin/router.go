@@ -184,14 +184,18 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 			_ = huma.WriteErr(r.api, call, http.StatusBadRequest, err.Error())
 			return
 		}
-		if !grant.allowance.begin() {
+		request, writer := humago.Unwrap(call)
+		size := min(request.ContentLength, route.maxBody)
+		if size < 0 { // The sender does not say.
+			size = route.maxBody
+		}
+		if !grant.allowance.begin(size) {
 			call.SetHeader("Retry-After", "1")
 			_ = huma.WriteErr(r.api, call, http.StatusTooManyRequests,
-				fmt.Sprintf("a token may make %d requests a second to a node, and %d at once", requestsPerSecond, requestsAtOnce))
+				fmt.Sprintf("a token may make %d requests a second to a node, and %d at once, with %d MiB in all", requestsPerSecond, requestsAtOnce, bytesAtOnce>>20))
 			return
 		}
-		defer grant.allowance.end()
-		_, writer := humago.Unwrap(call)
+		defer grant.allowance.end(size)
 		ctx, done := grant.whileValid(call.Context(), writer)
 		defer done()
 		ctx = context.WithValue(context.WithValue(ctx, grantKey{}, grant.Grant), writerKey{}, writer)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"time"
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
@@ -157,8 +158,9 @@ func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any
 		return directory.Ref{Kind: c.kind, Tenant: tenant, Name: name}
 	}
 	var maxBody int64
+	var timeout time.Duration
 	if c.kind == directory.KindMenu || c.kind == directory.KindQueue || c.kind == directory.KindTenant {
-		maxBody = maxGreetingBytes
+		maxBody, timeout = maxGreetingBytes, soundTimeout
 	}
 	patchers := c.writers
 	if c.kind == directory.KindTenant { // See tenantsOwnSettings.
@@ -167,11 +169,11 @@ func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any
 	handle(r, route{pattern: "GET /v1/" + c.plural, summary: "List " + c.plural, access: c.readers}, c.list)
 	register(r, route{pattern: "GET " + path, summary: "Get one " + one, access: c.readers},
 		func(ctx context.Context, in *L) (*tagged[T], error) { return c.get(ctx, ref(*in)) })
-	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers, maxBody: maxBody, conditional: true},
+	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers, timeout: timeout, maxBody: maxBody, conditional: true},
 		func(ctx context.Context, in *Put) (api.Changed, error) {
 			return c.put(ctx, ref(*in), (*in).thing(), nil, func(*directory.Snapshot) error { return nil })
 		})
-	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: patchers, maxBody: maxBody, conditional: true},
+	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: patchers, timeout: timeout, maxBody: maxBody, conditional: true},
 		func(ctx context.Context, in *Patch) (api.Changed, error) {
 			return c.patch(ctx, ref(*in), (*in).thing())
 		})

@@ -70,7 +70,7 @@ func voicemailRefusal(err error) error {
 	switch {
 	case errors.Is(err, voicemail.ErrNoMessage):
 		return errNoMessage
-	case errors.Is(err, voicemail.ErrUnavailable):
+	case errors.Is(err, voicemail.ErrUnavailable), errors.Is(err, voicemail.ErrOverQuota):
 		return refuse(http.StatusInsufficientStorage, "%v", err)
 	case errors.Is(err, sounds.ErrMissing):
 		return refuse(http.StatusGone, "%v on every member", err)

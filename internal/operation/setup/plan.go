@@ -54,7 +54,7 @@ type Roster struct {
 
 // Extend plans further nodes, with an existing node's settings.
 func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.Node, error) {
-	template := like // Every setting is copied, but for those that are each machine's own.
+	template := like.WithoutDefaults() // Every setting is copied, but for those that are each machine's own.
 	template.Member, template.Members = member || o.MembersOnly, roster.Members
 	template.DataDir, template.SecretFile, template.Addresses = "", "", config.Addresses{}
 	template.Site, template.Rack = "", ""

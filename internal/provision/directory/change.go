@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 )
 
 // Change is applied whole or not at all.
@@ -35,6 +36,10 @@ type Change struct {
 	Delete []Ref `json:"delete,omitempty"`
 	// Cleared names fields that File omits on purpose. They do not stay, though they otherwise would.
 	Cleared []string `json:"-"`
+	// Level is one that the cluster has reached.
+	Level level.Level `json:"-"`
+	// By is the tenant whose own token makes the change, if any.
+	By string `json:"-"`
 
 	rehearsed bool // It is part of a Rehearsal, in which tenants come before their history.
 }
@@ -119,7 +124,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	rows := min(len(change.Phones)+len(change.Numbers), mostExpected)
 	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}, replaced: map[string]reference{}}
 	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
-	e.rehearsed = change.rehearsed
+	e.rehearsed, e.parkings = change.rehearsed, map[string]string{}
 	e.file(change.File, change.Prune)
 	var omitted Remarks
 	if change.Exported {
@@ -150,6 +155,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	}
 	e.indexDomains()
 	e.countMailboxChanges(change.File.FormerMailboxes)
+	e.countDeletions(change.Level)
 	finished := !change.Restored || !change.Unfinished
 	if finished {
 		e.dropUnusedSounds()
@@ -180,6 +186,9 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 
 // checkSense refuses things that are valid one by one, and do not work together. A backup is exempt: a cluster has run with it.
 func (e *edit) checkSense(next *Snapshot, change Change) {
+	if !e.fitsShare(next, change.By) {
+		return
+	}
 	e.checkCallerIDs(next)
 	e.checkShortRoutes(next, change.File.Routes)
 	e.checkReplacedSounds(next, change.File)
@@ -219,6 +228,7 @@ type edit struct {
 	named      map[string]struct{} // The keys of what the change names.
 	tenants    map[string]Tenant   // Those that the change names, as they will be.
 	featuresAt map[Ref]place
+	parkings   map[string]string // The extension that the change gives each tenant's.
 	domains    []domainClaim
 	later      []reference
 	problems   Problems

@@ -70,6 +70,10 @@ func (e *edit) feature(at place, ref Ref, f feature) {
 	case Room:
 		f = e.roomPINs(at, ref.Tenant, thing)
 	case Parking:
+		if earlier := e.parkings[ref.Tenant]; earlier != "" && earlier != ref.Name {
+			e.fail(at, "", givenTwice, "the parking of "+ref.Tenant)
+		}
+		e.parkings[ref.Tenant] = ref.Name
 		e.deleteAll(prefix(KindParking, ref.Tenant)) // A tenant has one.
 	}
 	e.featuresAt[ref] = at

@@ -205,6 +205,8 @@ type Directory interface {
 	IsShared() bool
 	// DeletedAt returns when a tenant of the name was last deleted, or zero. What came before is not a later tenant's.
 	DeletedAt(tenant string) time.Time
+	// Deletions returns how often a thing of the name was deleted, within its present tenant.
+	Deletions(ref Ref) uint64
 	Phone(tenant, extension string) (Phone, bool)
 	Phones(tenant string) iter.Seq[Phone]
 	Group(tenant, extension string) (Group, bool)

@@ -45,6 +45,10 @@ func (w without) Continues(tenant, keys string) bool      { return w.dir.Continu
 func (w without) Callback(tenant, ext string) string      { return w.dir.Callback(w.name(tenant), ext) }
 func (w without) Route(tenant, e164 string) (Route, bool) { return w.dir.Route(w.name(tenant), e164) }
 
+func (w without) Deletions(ref Ref) uint64 {
+	return w.dir.Deletions(Ref{ref.Kind, w.name(ref.Tenant), ref.Name})
+}
+
 func (w without) Mailbox(tenant, ext string) (Voicemail, bool) {
 	return w.dir.Mailbox(w.name(tenant), ext)
 }

@@ -63,7 +63,7 @@ func (d Destination) target(tenant string) (Ref, bool) {
 
 // leads reports whether a reference finds something. Any extension, a mailbox code or an emergency number stands for a phone.
 func (s *Snapshot) leads(target Ref) bool {
-	return s.has(target) || target.Kind == KindPhone && (target.Name == OwnMailboxCode || target.Name == AnyMailboxCode || s.get(KindEmergency, "", target.Name) != nil)
+	return s.has(target) || target.isMailboxCode() || target.Kind == KindPhone && s.get(KindEmergency, "", target.Name) != nil
 }
 
 // has is leads without the codes and emergency numbers.

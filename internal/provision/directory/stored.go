@@ -37,6 +37,7 @@ const (
 	kindAudio        Kind = 'a' // Its "tenant" is the music's name, and its name the number of a part.
 
 	kindFormerMailbox Kind = 'y' // A FormerMailbox.
+	kindDeletions     Kind = 'z' // How often a thing of a kind and name was deleted. It needs level 3.
 )
 
 var kindNames = map[Kind]string{

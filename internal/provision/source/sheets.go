@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,7 +32,7 @@ func (into Into) tenantAt(table *sheet.Table, row int) (string, error) {
 func Phones(name string, content []byte, into Into) (*Source, error) {
 	into.CountryCode = strings.TrimPrefix(into.CountryCode, "+")
 	layouts := []sheet.Layout{{Columns: []sheet.Column{
-		{Name: "tenant", Required: into.Tenant == ""}, {Name: "domain", Required: into.Tenant == ""}, {Name: "extension", Required: true, Dialled: true},
+		{Name: "tenant", Required: into.Tenant == ""}, {Name: "domain", Required: into.Tenant == ""}, {Name: "extension", Required: true, Naming: true, Dialled: true},
 		{Name: "password", Exact: true}, {Name: "auth_user"}, {Name: "realm"}, {Name: "ha1"}, {Name: "name"},
 		{Name: "caller_id"}, {Name: "emergency_caller_id"},
 	}}}
@@ -46,6 +47,7 @@ func Phones(name string, content []byte, into Into) (*Source, error) {
 		return systems[table.Layout-1].phones(table, into)
 	}
 	source := fromTable(table, table.Lines)
+	source.Change.Phones = slices.Grow(source.Change.Phones, len(table.Rows))
 	for i, row := range table.Rows {
 		tenant, err := into.tenantAt(table, i)
 		if err != nil {
@@ -63,12 +65,13 @@ func Phones(name string, content []byte, into Into) (*Source, error) {
 // Numbers reads what `stayline import numbers` takes.
 func Numbers(name string, content []byte, into Into) (*Source, error) {
 	table, err := sheet.Read(name, content, sheet.Layout{Columns: []sheet.Column{
-		{Name: "tenant", Required: into.Tenant == ""}, {Name: "number", Required: true}, {Name: "destination", Required: true, Dialled: true},
+		{Name: "tenant", Required: into.Tenant == ""}, {Name: "number", Required: true, Naming: true}, {Name: "destination", Required: true, Dialled: true},
 	}})
 	if err != nil {
 		return nil, err
 	}
 	source := fromTable(table, table.Lines)
+	source.Change.Numbers = slices.Grow(source.Change.Numbers, len(table.Rows))
 	for i, row := range table.Rows {
 		tenant, err := into.tenantAt(table, i)
 		if err != nil {

@@ -104,3 +104,15 @@ func TestWordsOfAHeaderElsewhereDoNotSpoilASheet(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeWrongSheetIsRefusedBeforeItsRowsAreKept(t *testing.T) {
+	for want, rows := range map[string]string{
+		":21: extension is missing": strings.Repeat("100\n", 100_000),
+		"divide it into several":    strings.Repeat("a,,1\n", 2_500_000),
+	} {
+		var err error
+		if made := testing.AllocsPerRun(1, func() { _, err = phones(heading + rows) }); err == nil || !strings.HasSuffix(err.Error(), want) || made > 50_000 {
+			t.Errorf("want %q, got %v after %.0f allocations", want, err, made)
+		}
+	}
+}

@@ -49,9 +49,16 @@ func skipping(ctx context.Context) receiver {
 }
 
 func (l *loader) restoreRecords(ctx context.Context, path string) error {
-	saved, err := read(path, skipping(ctx), func(entry) error { return ctx.Err() })
+	first := firstCalls{}
+	saved, err := read(path, skipping(ctx), func(next entry) error {
+		first.add(next.Record)
+		return ctx.Err()
+	})
 	if err == nil {
 		_, err = admit(ctx, l.client, saved.header)
+	}
+	if err == nil {
+		err = first.expectNoNamesake(ctx, l.client, saved.rest.FormerTenants)
 	}
 	if err != nil {
 		return err

@@ -70,4 +70,7 @@ func TestNothingIsRestoredWhereItsOwnerWasDeleted(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
+	if _, err := restoreParts(t, saved, with(t, directory.Open(nil), reopened), 100); err == nil {
+		t.Error("a cluster was filled in which the mailbox was never closed")
+	}
 }

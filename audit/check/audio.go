@@ -107,6 +107,9 @@ func (c *checker) judgeGap(gap history.Span, listener, speaker history.LegID) (k
 	switch {
 	case gap.From < max(c.legs[listener].Keyed, c.legs[speaker].Keyed): // the handshake takes two saves, and audio that has not begun has no gap
 		rule, limit, kind = "P1: a browser's audio begins within 5 s", crashSilence, "a browser's handshake"
+		if drains {
+			rule, limit = "P1, P2: without a crash, a browser's audio begins within 2 s", calmSilence
+		}
 	case drains && slices.ContainsFunc(faults, func(f history.Fault) bool { return gap.From < f.To+handOver }):
 		rule, limit = "P2: a drain leaves a gap under 200 ms", drainSilence
 	case len(faults) == 0 && slices.ContainsFunc(c.Surges, func(surge history.Span) bool { return surge.Overlap(gap) > 0 }):

@@ -123,14 +123,14 @@ func TestEachBreachOfAServiceIsFound(t *testing.T) {
 		"P1, P8: no saved call is hung up": {func(h *history.History) {
 			h.Legs[0].Ending, h.Legs[0].To, h.Legs, h.Calls[0].Talks = history.GotBye, 21, h.Legs[:1], nil
 		}},
-		"P12: a ringing call rings on":                             {all(script(history.RingScript), refused(503), func(h *history.History) { h.Legs[0].Admitted = true })},
-		"P12: no key counts twice, and no entry that lacks one":    {all(script(history.MenuScript), hears(history.Invalid, 22, 23))},
-		"P12: a caller keeps its step in a menu":                   {all(script(history.MenuScript), hears(history.SecondMenu, 12, 20), hears(history.FirstMenu, 21, 22))},
-		"P1: audio is back within 5 s":                             {mixed(20, false)},
-		"P1: a browser's audio begins within 5 s":                  {func(h *history.History) { h.Legs[0].Keyed, h.Audio[0].From = 15, 15 }},
-		"P6: a record has the call's length":                       {overbilled(35)},
-		"P3, P8: one node at a time sends from an address":         {flushed(26.2), all(flushed(25.6), func(h *history.History) { h.Bursts[len(h.Bursts)-2].SIP = false })},
-		"P12: nobody hears a muted party, or a whisper to another": {mixed(15.3, true), all(mixed(15, true), hears(history.FirstVoice, 20.3, 20.3))},
+		"P12: a ringing call rings on":                                 {all(script(history.RingScript), refused(503), func(h *history.History) { h.Legs[0].Admitted = true })},
+		"P12: no key counts twice, and no entry that lacks one":        {all(script(history.MenuScript), hears(history.Invalid, 22, 23))},
+		"P12: a caller keeps its step in a menu":                       {all(script(history.MenuScript), hears(history.SecondMenu, 12, 20), hears(history.FirstMenu, 21, 22))},
+		"P1: audio is back within 5 s":                                 {mixed(20, false)},
+		"P1, P2: without a crash, a browser's audio begins within 2 s": {func(h *history.History) { h.Legs[0].Keyed, h.Audio[0].From = 15, 15 }},
+		"P6: a record has the call's length":                           {overbilled(35)},
+		"P3, P8: one node at a time sends from an address":             {flushed(25.6), flushed(26.2), all(flushed(25.6), func(h *history.History) { h.Bursts[len(h.Bursts)-2].SIP = false })},
+		"P12: nobody hears a muted party, or a whisper to another":     {mixed(15.3, true), all(mixed(15, true), hears(history.FirstVoice, 20.3, 20.3))},
 
 		"P12: no agent is offered two callers":            {queued(served, visit{2, 7, 9, 5000})},
 		"P12: a caller keeps its place in a queue":        {queued(served, visit{2, 0, 10, 8000}, visit{4, 8, 12, 4000})},
@@ -171,7 +171,6 @@ func TestWhatAServiceMayDoPasses(t *testing.T) {
 	mustPass(t, map[string]change{
 		"an entry that is asked for again": all(script(history.MenuScript), hears(history.FirstMenu, 11, 12), hears(history.SecondMenu, 12, 20), hears(history.EnterAgain, 22, 23)),
 		"a BYE that is lost in a move":     overbilled(39.9),
-		"frames that waited for ARP":       flushed(25.6),
 		"a mix":                            mixed(30, false),
 		"a mute":                           mixed(15.1, true),
 		"a queue":                          queued(served, visit{2, 8, 12, 6000}, visit{4, 0, 10, 6000}),

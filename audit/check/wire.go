@@ -12,6 +12,8 @@ const (
 	longestLease history.Time = 0.64
 	// longestOverlap is how long the last holder of an address may go on relaying audio in a planned move.
 	longestOverlap history.Time = 1
+
+	oneSender = "P3, P8: one node at a time sends from an address"
 )
 
 // senders checks from the wire that one node at a time sends from an address, and none after its lease.
@@ -43,7 +45,9 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 		recent := held && burst.From-max(overlap.From, overlap.To) <= 1
 		home := recent && overlap.To == 0 && c.reborn(burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:])
 		switch {
-		case burst.Node == holder, c.waitedForARP(burst):
+		case burst.Node == holder:
+		case c.waitedForARP(burst): // It does not make its sender the holder.
+			c.broken(oneSender, burst.From, "%s sent SIP from %s that had waited for ARP, though %s had the address", burst.Node, burst.Address, holder)
 		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, overlap.From):
 			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
 		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}) || c.resigned(holder, since, bursts[i:]):
@@ -52,7 +56,7 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 				c.moves = append(c.moves, since)
 			}
 		default:
-			c.broken("P3, P8: one node at a time sends from an address", burst.From,
+			c.broken(oneSender, burst.From,
 				"%s sent from %s %.3f s after %s had begun (SIP: %t)", burst.Node, burst.Address, float64(burst.To-overlap.From), holder, burst.SIP)
 			overlapping[burst.Node] = history.Span{From: overlap.From, To: burst.To}
 		}
@@ -61,7 +65,7 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 }
 
 // waitedForARP reports whether a burst is SIP that a node's kernel had kept while it was cut off from the phones. That leaves all at once,
-// at its next request for their MAC addresses, though the address may have moved on. The gate must drop audio that has waited.
+// at its next request for their MAC addresses, though the address may have moved on.
 func (c *checker) waitedForARP(burst history.Burst) bool {
 	const askEvery, atOnce = 1.1, 0.005
 	return burst.SIP && burst.To-burst.From < atOnce && slices.ContainsFunc(c.Faults, func(f history.Fault) bool {

@@ -225,7 +225,7 @@ func replaySeeds(t *testing.T, draw func(uint64) Plan, faults map[string][]uint6
 	for fault, seeds := range faults {
 		for _, seed := range seeds {
 			if err := play(draw(seed)).Broken; err != nil {
-				t.Errorf("seed %d, in which %s: %v", seed, fault, err)
+				t.Errorf("BUG: seed %d, in which %s: %v", seed, fault, err)
 			}
 		}
 	}

@@ -69,7 +69,7 @@ func newRoutedCluster(t *testing.T, r *racks, password string) *routedCluster {
 		file := fmt.Sprintf("s%d/node.yaml", i+1)
 		written, err := os.ReadFile(filepath.Join(c.dir, file))
 		nettest.Must(t, err)
-		c.write(file, regexp.MustCompile(`(?m)^lease: .*\n`).ReplaceAllString(string(written), "")+fmt.Sprintln("lease:", lease))
+		c.write(file, regexp.MustCompile(`(?m)^lease: .*\n`).ReplaceAllString(string(written), "")+fmt.Sprintln("lease:", lease()))
 		c.machines, c.nodes = append(c.machines, m), append(c.nodes, c.command("serve --config s%d/node.yaml", i+1))
 		c.begin(m.Start, c.nodes[i])
 	}

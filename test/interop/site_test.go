@@ -56,7 +56,13 @@ func isolated(t *testing.T, programs ...string) bool {
 }
 
 // lease outlasts the stalls of a virtual machine, so that the only takeovers are those that a test causes and counts.
-const lease = time.Second
+// scripts/slow runs the tests again with the lease that is shipped.
+func lease() time.Duration {
+	if os.Getenv("SHIPPED_LEASE") != "" {
+		return config.DefaultLease
+	}
+	return time.Second
+}
 
 func newSite(t *testing.T, mode config.AddressMode) *site {
 	return newSiteOn(t, mode, network.Config{})
@@ -76,7 +82,7 @@ func newSiteOn(t *testing.T, mode config.AddressMode, layout network.Config, set
 	nettest.Must(t, err)
 	t.Cleanup(s.net.Close)
 
-	nodes, err := localcluster.Plan(localcluster.Options{Servers: servers, Members: servers, Mode: mode, Lease: lease})
+	nodes, err := localcluster.Plan(localcluster.Options{Servers: servers, Members: servers, Mode: mode, Lease: lease()})
 	nettest.Must(t, err)
 	names := []string{domain}
 	for host := range network.Host(servers) {

@@ -24,10 +24,10 @@ const (
 
 var onlyLarge = flag.Bool("large", false, "run the tests that are slow or need the whole machine, in place of the others")
 
-// shown matches what a script, the lab or a Go test prints when its bug shows.
-var shown = regexp.MustCompile(`(?m)^(BUG: |FAILED |\s*--- FAIL: ).*`)
+// shown matches what a script or a Go test prints when its bug shows. Any other failure of either is an error.
+var shown = regexp.MustCompile(`(?m)^(\s+\w+\.go:\d+: )?BUG: .*`)
 
-// cannotRun matches what they print for a missing tool or privilege, or if they do not build.
+// cannotRun matches what tests print for a missing tool or privilege, or if they do not build.
 var cannotRun = regexp.MustCompile(nettest.Lacking + `|\[(build|setup) failed\]|failed to execute|ModuleNotFoundError|No such file or directory: '[\w-]+'`)
 
 func TestOpenBugsStillShow(t *testing.T) {
@@ -64,10 +64,10 @@ func (b bug) expectFailure(t *testing.T, environment []string, limit time.Durati
 		t.Log("did not show this time")
 	case command.ProcessState == nil || cannotRun.Match(output):
 		t.Errorf("the test cannot run (%v):\n%s", err, output)
-	case shown.Match(output):
+	case ctx.Err() == nil && command.ProcessState.ExitCode() == 1 && shown.Match(output):
 		t.Logf("failed as expected: %.300s", shown.Find(output))
 	default:
-		t.Logf("failed before it could show the bug (%v):\n%s", err, output)
+		t.Errorf("the test broke before it could show the bug, which takes a line with \"BUG: \" and the exit status 1 (%v):\n%s", err, output)
 	}
 }
 

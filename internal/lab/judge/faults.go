@@ -50,6 +50,28 @@ func (j *judge) readFaults() {
 // felt reports whether the stretch overlaps the fault or the recovery from it.
 func (f *fault) felt(from, to trace.Time) bool { return to >= f.At && from <= f.End.Add(recovery) }
 
+// planned reports whether the fault is held to the gap of a drain.
+func (f *fault) planned() bool {
+	return f.plan.Kind == scenario.Drain || f.plan.Expect == scenario.ExpectDrain
+}
+
+// losers returns the nodes whose phones the fault may disturb. In a cut between sites that fenced only one side, the other is a bystander.
+func (j *judge) losers(f *fault) []ident.NodeName {
+	var near, far bool
+	for incarnation, at := range j.history.fenced {
+		if name := j.history.names[incarnation]; f.felt(at, at) {
+			near, far = near || slices.Contains(f.Nodes, name), far || slices.Contains(f.Across, name)
+		}
+	}
+	switch {
+	case near == far:
+		return f.affected
+	case near:
+		return slices.Concat(f.Nodes, f.Stopped)
+	}
+	return slices.Concat(f.Across, f.Stopped)
+}
+
 func (f *fault) hadAddress(j *judge, ip netip.Addr, at trace.Time) bool {
 	return j.history.addresses[ip].during(at, at).anyOn(f.affected)
 }

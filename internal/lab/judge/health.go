@@ -20,12 +20,12 @@ const (
 // so the worst gap and the lateness together may exceed a limit by half at most, and the lateness alone not at all.
 func (j *judge) audioLateLimit() time.Duration {
 	figures := []scenario.Figure{scenario.SilenceMax}
-	if slices.ContainsFunc(j.faults, func(f *fault) bool { return f.plan.Expect == scenario.ExpectDrain }) {
+	if slices.ContainsFunc(j.faults, (*fault).planned) {
 		figures = append(figures, scenario.DrainGapUnder)
 	}
 	limit := signalLateLimit
 	for _, figure := range figures {
-		if ms, ok := j.scenario.Pass[figure]; ok {
+		if ms, ok := j.scenario.Limit(figure); ok {
 			unused := max(0, ms-j.measured[figure])
 			limit = min(limit, scenario.Millis(min(ms, ms/2+unused)).Duration())
 		}

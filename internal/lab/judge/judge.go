@@ -168,8 +168,8 @@ func (j *judge) report() *Report {
 	}
 	failed := len(j.observed.Problems) > 0
 	for _, figure := range scenario.PassFigures {
-		limit, limited := j.scenario.Pass[figure]
-		if !limited && !slices.Contains(scenario.ZeroUnlessLimited, figure) {
+		limit, limited := j.scenario.Limit(figure)
+		if !limited {
 			r.Unlimited[figure] = j.measured[figure]
 			continue
 		}

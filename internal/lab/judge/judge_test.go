@@ -48,6 +48,18 @@ var broken = []doctored{
 		y.gap(movedEnd, 11, 35.1)
 	}},
 	{"gap of exactly the drain's limit", scenario.DrainGapUnder, func(y *story) { y.gap(drainedEnd, 31, 31.2) }},
+	{"drain in a scenario that gives it no limit", scenario.DrainGapUnder, func(y *story) {
+		delete(y.scenario.Pass, scenario.DrainGapUnder)
+		y.gap(drainedEnd, 31, 31.2)
+	}},
+	{"drain that is only expected to be survived", scenario.DrainGapUnder, func(y *story) {
+		y.scenario.Faults[1].Expect = scenario.Survive
+		y.gap(drainedEnd, 31, 31.2)
+	}},
+	{"phone registered on the side of a cut that worked on", scenario.BystanderReregisters, func(y *story) {
+		y.observed.Faults[0].Across = append(y.observed.Faults[0].Across, "s4")
+		y.log(11, trace.Event{Registration: &trace.Registration{Server: sip(4), Reason: trace.Reconnect, Started: at(11)}})
+	}},
 	{"lost call", scenario.LostSavedCalls, func(y *story) { y.calls[1].Lost = "patience" }},
 	{"two owners in one epoch", scenario.DoubleOwners, func(y *story) {
 		y.change(40, judge.Change{Call: &judge.Ownership{ID: "c3", Owner: 2, Epoch: 1}})
@@ -296,7 +308,7 @@ func TestVerdicts(t *testing.T) {
 			y.hangUp(29, 29)
 		}},
 		{"second fault starts the limit again", judge.Pass, func(y *story) {
-			y.scenario.Faults[1].Expect = scenario.SurviveCalls
+			y.scenario.Faults[1].Kind, y.scenario.Faults[1].Expect = scenario.MachineLoss, scenario.SurviveCalls
 			y.observed.Faults[1] = judge.Fault{ID: "drain", Nodes: []ident.NodeName{"s2"}, At: at(14), End: at(14)}
 			y.gap(movedEnd, 10.3, 18)
 		}},

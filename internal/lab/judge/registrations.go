@@ -122,7 +122,7 @@ func (j *judge) judgeEarly(r *trace.Registration, confirmed trace.Time) {
 	// A phone learns late that its connection is gone, so its server's fault explains that until it has registered again.
 	cause := slices.IndexFunc(j.faults, func(f *fault) bool {
 		held := j.history.addresses[r.Server.Addr()].during(f.At, f.End)
-		return held.anyOn(f.affected) && f.At <= r.Started && confirmed <= max(f.End, f.Repaired).Add(recovery)
+		return f.At <= r.Started && confirmed <= max(f.End, f.Repaired).Add(recovery) && held.anyOn(j.losers(f))
 	})
 	if j.population.Phones[r.Phone].Transport == scenario.UDP {
 		j.traffic.EarlyUDPRegisters++

@@ -74,7 +74,7 @@ func (j *judge) judgeGap(c *call, e *end, gap *trace.Gap) (worst time.Duration) 
 			return
 		}
 		cause.silences[e] = max(cause.silences[e], heard)
-		if cause.plan.Expect == scenario.ExpectDrain {
+		if cause.planned() {
 			raise(scenario.DrainGapUnder)
 		}
 		worst = max(worst, limited)

@@ -1,5 +1,7 @@
 package scenario
 
+import "slices"
+
 // Figure names something that the judge measures.
 type Figure string
 
@@ -57,8 +59,21 @@ var PassFigures = []Figure{
 	LostRingingCalls, WrongDigits, LostMessages, OverheardAudio, RecordingGap, WrongRecordings,
 }
 
-// ZeroUnlessLimited are the figures whose limit is 0 in a scenario that gives none.
-var ZeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, WrongRecordings, LostMessages, OverheardAudio}
+// promisedDrainGap is the limit of DrainGapUnder in a scenario that gives none.
+const promisedDrainGap = 200
+
+// Limit returns the limit of one of the PassFigures, which is the scenario's own or a default.
+func (s *Scenario) Limit(figure Figure) (limit float64, limited bool) {
+	if limit, given := s.Pass[figure]; given {
+		return limit, true
+	}
+	if figure == DrainGapUnder {
+		return promisedDrainGap, true
+	}
+	return 0, slices.Contains(zeroUnlessLimited, figure)
+}
+
+var zeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, WrongRecordings, LostMessages, OverheardAudio}
 
 // GoalFigures are only reported.
 var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP50, SetupP99, OfferP99, RefusedShare, RecordError}

@@ -159,7 +159,7 @@ func (p *crashPhone) wantHeardSoonAfterAnOutage() {
 	back := time.Now()
 	p.r.takeOver(left, func() {})
 	if p.wantAnswered(request); time.Since(back) > longBackOff*3/4 {
-		p.t.Errorf("the phone was unheard for %v", time.Since(back))
+		p.t.Errorf("BUG: the phone was unheard for %v", time.Since(back))
 	}
 }
 

@@ -2,6 +2,7 @@ package voicemail_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/bucket"
@@ -122,5 +124,22 @@ func TestOneMemberFetchesFromASlowBucketAndAFailureIsATrouble(t *testing.T) {
 	s.onFetch.Store(new(func(context.Context) bool { return true }))
 	if _, err := s.client.Load(t.Context(), m.File); err == nil || !s.members[1].has("sounds_s3") {
 		t.Errorf("no trouble follows %v", err)
+	}
+}
+
+func TestAnObjectIsMissingOnlyIfABucketThatWorksLacksIt(t *testing.T) {
+	s := newBucketSite(t)
+	_, m := s.moved(1)
+	nettest.Must(t, s.bucket.In("founding").Remove(t.Context(), m.File))
+	s.members[2].stop()
+	s.await("it counts as missing, though a member is down", func() bool {
+		_, err := s.client.Load(t.Context(), m.File)
+		return errors.Is(err, sounds.ErrMissing)
+	})
+	gateway, settings := httptest.NewServer(http.NotFoundHandler()), s.s3.Config
+	defer gateway.Close()
+	settings.URL, settings.Region = gateway.URL+"/sounds", "here"
+	if _, err := must(bucket.Open(settings)).Get(t.Context(), m.File); errors.Is(err, sounds.ErrMissing) {
+		t.Error("a gateway that finds nothing at all has lost it")
 	}
 }

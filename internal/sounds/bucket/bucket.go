@@ -68,14 +68,8 @@ func (b Bucket) Put(ctx context.Context, file sounds.File, audio []byte) error {
 
 // Get returns sounds.ErrMissing if the bucket has no sound copy.
 func (b Bucket) Get(ctx context.Context, file sounds.File) ([]byte, error) {
-	getting, w := watch(ctx, readPatience)
-	object, _, _, err := minio.Core{Client: b.client}.GetObject(getting, b.name, b.key(file), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, w.end(err)
-	}
-	defer object.Close()
-	audio, err := io.ReadAll(io.TeeReader(io.LimitReader(object, sounds.MaxSamples), w))
-	switch err = w.end(err); {
+	audio, err := b.download(ctx, file)
+	switch {
 	case minio.ToErrorResponse(err).Code == minio.NoSuchKey: // A gateway in front of a dead server may answer so to everything.
 		return nil, cmp.Or(b.Probe(ctx), sounds.ErrMissing)
 	case err != nil:
@@ -84,6 +78,17 @@ func (b Bucket) Get(ctx context.Context, file sounds.File) ([]byte, error) {
 		return nil, sounds.ErrMissing
 	}
 	return audio, nil
+}
+
+func (b Bucket) download(ctx context.Context, file sounds.File) ([]byte, error) {
+	ctx, w := watch(ctx, readPatience)
+	object, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(file), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, w.end(err)
+	}
+	defer object.Close()
+	audio, err := io.ReadAll(io.TeeReader(io.LimitReader(object, sounds.MaxSamples), w))
+	return audio, w.end(err)
 }
 
 // Probe returns nil if the server begins to list the folder.

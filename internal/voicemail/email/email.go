@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -59,7 +60,17 @@ func Open(settings config.Mail) (s *Sender, err error) {
 }
 
 // Send returns nil once the server has taken the mail. Without audio the mail says where to hear the message.
+// So does one that is too large for the server.
 func (s *Sender) Send(ctx context.Context, to string, m mailbox.Message, audio []byte) error {
+	const tooLarge = 552 // RFC 1870 §6.
+	err := s.send(ctx, to, m, audio)
+	if refusal, is := errors.AsType[*mail.SendError](err); is && refusal.ErrorCode() == tooLarge && audio != nil {
+		return s.send(ctx, to, m, nil)
+	}
+	return err
+}
+
+func (s *Sender) send(ctx context.Context, to string, m mailbox.Message, audio []byte) error {
 	letter, err := s.compose(to, m, audio)
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
+	"net/textproto"
 	"strings"
 	"syscall"
 	"testing"
@@ -81,5 +83,43 @@ func TestACallersNameStaysText(t *testing.T) {
 		if mail := server.Mails()[0]; mail.Subject != "Voice message from "+shown+" (+12025550100)" || len(mail.To)+len(mail.Bcc) != 1 || mail.Sound == nil {
 			t.Errorf("%.40q gives the subject %q", name, mail.Subject)
 		}
+	}
+}
+
+// serveSmallMails is a relay that takes none of over 10 kB.
+func serveSmallMails(listener net.Listener, taken chan<- string) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		go func() {
+			text := textproto.NewConn(conn)
+			defer text.Close()
+			for reply := "220 ready"; text.PrintfLine("%s", reply) == nil; {
+				line, err := text.ReadLine()
+				switch reply = "250 ok"; {
+				case err != nil:
+					return
+				case line == "QUIT":
+					reply = "221 bye"
+				case line == "DATA" && text.PrintfLine("354 go on") == nil:
+					if mail, _ := text.ReadDotBytes(); len(mail) > 10_000 {
+						reply = "552 5.3.4 too big"
+					} else {
+						taken <- string(mail)
+					}
+				}
+			}
+		}()
+	}
+}
+
+func TestAMailThatIsTooLargeForTheServerGoesWithoutItsSound(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	nettest.Must(t, err)
+	defer listener.Close()
+	taken := make(chan string, 2)
+	go serveSmallMails(listener, taken)
+	port := listener.Addr().(*net.TCPAddr).AddrPort().Port()
+	nettest.Must(t, send(t.Context(), config.Mail{Host: "127.0.0.1", Port: port, TLS: config.MailPlain, From: "voicemail@pbx.example"}, ""))
+	if mail := <-taken; !strings.Contains(mail, "not attached") || len(taken) > 0 {
+		t.Errorf("it has taken %q, and %d more", mail, len(taken))
 	}
 }

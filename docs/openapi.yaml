@@ -1715,6 +1715,9 @@ components:
           type: string
         from_name:
           type: string
+        silent_ms:
+          format: int64
+          type: integer
         tenant:
           type: string
         to:

@@ -191,7 +191,7 @@ func (b *billing) giveRecord() *records.Record {
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
 		r.DoubtMS = liveness.Bill{Start: cmp.Or(b.Bounds.Start, liveness.Exactly(*r.AnsweredAt)), End: b.end()}.Doubt().Milliseconds()
 		r.Status, r.SilentMS = sipgo.StatusOK, min(b.Silence.within(*r.AnsweredAt, r.EndedAt).Milliseconds(), r.BillableMS)
-		b.Shares.close(&r)
+		b.Shares.close(&r, &b.Silence)
 	}
 	r.CloseVisits()
 	b.Recorded, b.Record.Legs, b.Record.Owners, b.Record.Transfers = true, nil, nil, nil

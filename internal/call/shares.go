@@ -42,11 +42,14 @@ func (b *billing) shareLeg(l *leg.Leg, until time.Time) {
 }
 
 // close puts them into an answered call's record.
-func (all shares) close(r *records.Record) {
+func (all shares) close(r *records.Record, silence *timeline) {
 	for _, s := range all.List {
 		if reached := r.ReachedAt(s.Tenant); reached != nil && all.Whole {
 			reached.AnsweredAt = txn.Earliest(txn.Latest(s.Time.spans()[0].From, *r.AnsweredAt), r.EndedAt).UTC()
 			reached.BillableMS = s.Time.within(*r.AnsweredAt, r.EndedAt).Milliseconds()
+			for _, had := range s.Time.spans() {
+				reached.SilentMS += silence.within(txn.Latest(had.From, *r.AnsweredAt), txn.Earliest(had.To, r.EndedAt)).Milliseconds()
+			}
 		}
 	}
 }

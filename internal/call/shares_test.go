@@ -71,3 +71,19 @@ func TestOtherTenantsMailboxIsBilledUntilTheByeCame(t *testing.T) {
 		w.expectBilled("next", 4*time.Second)
 	})
 }
+
+func TestOtherTenantsRecordHasNoSilenceFromBeforeItsPart(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withNeighbour)
+		carrier := w.carrier("first")
+		customer, desk := w.connect(w.phone("101"), "100", w.phone("100"))
+		w.suspend(3 * time.Second)
+		w.wait(10 * time.Second)
+		desk.Transfer(neighboursMobile)
+		w.rings(carrier).Answer()
+		w.wait(5 * time.Second)
+		customer.HangUp()
+		near(w, "the call's silence", w.recordOf(customer).SilentMS, 3*time.Second)
+		expect(w, "the other tenant's", w.recordOf(customer).For("next").SilentMS, 0)
+	})
+}

@@ -17,9 +17,10 @@ type Reached struct {
 	Direction string `json:"direction,omitempty" cbor:"6,keyasint,omitempty"`
 	// AnsweredMS is how long the cluster itself answered the call for the tenant, as in a menu, and so without a leg.
 	AnsweredMS int64 `json:"answered_ms,omitempty" cbor:"36,keyasint,omitempty" level:"2"`
-	// AnsweredAt and BillableMS are the tenant's part of the call. Without them, that is worked out from its legs.
+	// AnsweredAt, BillableMS and SilentMS are the tenant's part of the call. Without them, that is worked out from its legs.
 	AnsweredAt time.Time `json:"answered_at,omitzero" cbor:"170,keyasint,omitzero" level:"3"`
 	BillableMS int64     `json:"billable_ms,omitempty" cbor:"171,keyasint,omitempty" level:"3"`
+	SilentMS   int64     `json:"silent_ms,omitempty" cbor:"172,keyasint,omitempty" level:"3"`
 }
 
 // ReachedAt returns nil unless the call has come to that other tenant.
@@ -82,12 +83,12 @@ func (r Record) For(tenant string) Record {
 		view.DoubtMS += l.DoubtMS
 	}
 	if !at.AnsweredAt.IsZero() {
-		view.BillableMS = at.BillableMS
+		view.BillableMS, view.SilentMS = at.BillableMS, at.SilentMS
 	}
 	if view.BillableMS > 0 { // The call's own length has bounded it.
 		view.DoubtMS = max(view.DoubtMS, r.DoubtMS)
 	}
-	switch view.SilentMS = min(r.SilentMS, view.BillableMS); {
+	switch view.SilentMS = min(view.SilentMS, view.BillableMS); {
 	case r.AnsweredAt == nil:
 	case view.BillableMS == 0:
 		view.Cause, view.Status, view.Codec, view.HungUpBy = "no_answer", 0, "", "" // Somebody else took it.

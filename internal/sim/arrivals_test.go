@@ -86,3 +86,7 @@ func TestRecordNamesTheFirstOfTwoThatHangUpInAnOutage(t *testing.T) {
 func TestAnswerOutlivesAHolderThatIsDrainedBehindABlockedLink(t *testing.T) {
 	replaySeeds(t, DrawAnswered, map[string][]uint64{"the third copy of a 200 passed for the first": {10174289}})
 }
+
+func TestByeThatWasFoundAtAThawIsNotDatedByOneDistantCopy(t *testing.T) {
+	replaySeeds(t, DrawHarsh, map[string][]uint64{"its fourth copy came 1.5 s after the thaw": {91002332}})
+}

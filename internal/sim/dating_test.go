@@ -331,6 +331,7 @@ func TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault(t *testing.T
 		s.bob.stream = &stream{party: s.bob, patient: true, port: 40000}
 		s.bob.Flows, s.world.street.streams = []ua.Flow{s.bob.stream}, append(s.world.street.streams, s.bob.stream)
 		s.bob.stream.connect()
+		s.bob.Quirks.IgnoresOptions = true // Or it would be missed before the fault.
 		s.pause(time.Second)
 		caller, callee := s.call(s.bob, alice, s.alice)
 		s.hold(caller, callee, true)
@@ -404,6 +405,20 @@ func TestHeirDoesNotBillPastAByeThatWaitedForASlowSave(t *testing.T) {
 		s.pause(4 * time.Second)
 		w.faults.strike(Fault{Kind: Crash}, owner.node)
 		s.expectBill(caller, caller, billingError)
+	})
+}
+
+func TestHeirDoesNotBillPastAByeThatWaitedBehindAnotherSave(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.heldByCallee()
+		owner := s.owner()
+		s.world.store.savesStalled = s.world.now + 5*time.Second
+		callee.Hold(true, func(int) {})
+		s.pause(200 * time.Millisecond)
+		callee.HangUp(trace.HungUp)
+		s.pause(4 * time.Second)
+		s.world.faults.strike(Fault{Kind: Crash}, owner.node)
+		s.expectBill(caller, callee, billingError)
 	})
 }
 

@@ -18,7 +18,7 @@ func (s *stage) expectDoubt(caller *end) {
 }
 
 // The cluster gets the same from a phone that hangs up in the crash.
-func TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledWithADoubt(t *testing.T) {
+func TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledToItsLastSign(t *testing.T) {
 	tellIn(t, Plan{Seed: 2, Connected: true}, func(s *stage) { // The caller uses TCP, and connects again after the crash.
 		w := s.world
 		caller, callee := s.call(s.bob, alice, s.alice)
@@ -26,7 +26,7 @@ func TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledWithADoubt(t *tes
 		caller.Drop(trace.HungUp)
 		s.pause(20 * time.Second)
 		w.faults.strike(Fault{Kind: Crash}, w.routes[caller.Server().Addr()].node)
-		s.expectDoubt(caller)
+		s.expectBill(caller, caller, 200*time.Millisecond)
 	})
 }
 

@@ -33,4 +33,19 @@ Take two runs in which a silent end answers a probe at 0 s, and a fault at 25 s 
 Between 0 and 25 s it sends nothing in either, and afterwards it gives 481 in both. So the survivors have the same packets and the same stored call, and must write the same bill for lengths that are 24 s apart.
 The same holds for any two times between probes. Only a saved answer from every silent end at least every 2 s keeps the error within 1 s, which is the second way above.
 
-`TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledRightOrWithADoubt` plays it. In the simulation no connection outlives a crash.
+`TestSilentEndOnAConnectionThatVanishesBeforeAFaultIsBilledToItsLastSign` plays it with a phone that answers OPTIONS. In the simulation no connection outlives a crash.
+
+## Three ways that were tried later
+
+A test had come to require the long bill, after frequent probes had been taken out for their cost. These figures are for the first 200 silent seeds, which have about 1,240 bills.
+
+| Way | Over 1 s too long | Too short | Outcome |
+|---|---|---|---|
+| As it was | 42 | 264 | |
+| [Bill a silent end to its last sign](../../experiments/shorter-bills/README.md) unless its BYE came | 0 | 309 | Not taken. A phone that hangs up on hold in a crash then has a short bill where it had a right one. Three fault tests and the test of old stored calls fail, and the judges of the simulation, the lab and the audit would each need a new excuse. |
+| OPTIONS every 0.7 s to every silent phone | 4 | 115 | Not taken. On UDP a 481 overtakes a BYE whose first copies were lost, and an heir lacks the unsaved answers. Five fault tests fail. |
+| The same, only on a connection or a fixed address | 38 | 177 | Taken. In 1,400 fresh seeds, long bills fell from 292 to 168, and short ones from 1,907 to 1,426. |
+
+The probes cost 0.1 to 0.2 of a core for 1,000 held calls when they were first tried. I did not measure that again.
+
+The bill is still too long, within its doubt, for a carrier, for a phone that takes no OPTIONS, and for a phone on UDP before an outage of over 23 s.

@@ -122,6 +122,7 @@ Each of these bills is within its doubt. `go test -tags open ./internal/sim -run
 
 - In 70196093 a callee's leg is 1.5 s short, with a doubt of 2.2 s. Both servers were drained, and two copies of its 200 never reached the owner. The judge sees no fault at the first, and so allows no doubt.
 - Harsh 70012490 has a needless doubt of 9.7 s on a transfer's target. Its leg was made 9 s before the phone had its INVITE, with a blackout between, and the doubt reaches back to then. An heir may not know when an INVITE first left, so that time cannot simply take its place.
+- Seed 10175207 is of that kind too. The owner died between saving an INVITE and sending it, and the network lost the callee's 180. An heir gets the same if the INVITE did leave and the 200 is a third copy. The callee's first audio cannot decide, since many phones send none before our ACK. So I think that its doubt of 3.5 s is right, and have not changed the judge for it.
 - Harsh 70013530 is 1.4 s shorter than the judge wants. A planned move took a holding phone's connection, and an outage followed 1.4 s later. The bill ends at the move, and the judge counts until the outage. The judge may be the one that is wrong.
 - Answered 61010971 has a needless doubt. Those of 0.28 s at its start and 0.75 s at its end add up to over a second.
 

@@ -34,6 +34,7 @@ func (l *Leg) ringCheckAt() time.Time {
 // settleProbe asks the end whether it is there, when it is out of touch or has given no sign for too long.
 func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
+	s.Life.AllowPulses(s.IsPhone() && !s.Faxing() && s.Recovery().mayGoUnheard()) // A carrier may hold thousands of calls.
 	if s.Life.Tick(s.Now); txn.Due(s.Life.GoneAt(), s.Now) {
 		if s.Life.Spoke(); s.State == Up { // One that stays has its time anew.
 			s.unanswered()

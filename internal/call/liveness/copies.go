@@ -58,7 +58,7 @@ func (b *bye) runFrom(i int, age time.Duration) run {
 		if r.refuted = due <= last || !telling || max(late, shift)-min(early, shift) >= runSlack; r.refuted {
 			continue
 		}
-		exact = exact || followers == 0 && timed && shift.Abs() < copySlack
+		exact = exact || followers == 0 && timed && (!thawed || due == txn.T1) && shift.Abs() < copySlack
 		followers, last, early, late = followers+1, due, min(early, shift), max(late, shift)
 	}
 	r.likely = exact || followers >= 2

@@ -63,6 +63,8 @@ func (w *Watch) Probed(seq uint32, echo Echo, due bool, now time.Time) (reinvite
 	case there || echo == Accepted && (w.Touch() == InTouch || w.Touch() == Interrupted && !w.Missing() && !due), spared && !q.at.Before(copiesOver):
 		q.answered = true
 		w.cross(q.at)
+	case seq == w.pulse.seq && w.Touch() == InTouch: // It refuses OPTIONS, and so gains nothing from more.
+		w.pulse.replies = false
 	case spared:
 		w.probes.againAt, w.probes.openAt = copiesOver, q.at
 	default:

@@ -64,6 +64,9 @@ type Request struct {
 func (w *Watch) AskedLightly(seq uint32, now time.Time) {
 	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now}
 	w.probes.againAt, w.probes.unanswered = time.Time{}, Request{seq, now}
+	if w.pulse.next {
+		w.pulse.next, w.pulse.seq = false, seq
+	}
 }
 
 // Asked notes that a request with a new CSeq is being sent to the end.
@@ -148,6 +151,8 @@ func (w *Watch) probeDue(sparing bool) time.Time {
 	case w.movedUnheard() && asked.Before(w.movedAt) && (w.audio.quiet() || !w.audio.expected):
 		// Only a message shows that its connection outlived the move, and has the new holder watch that for stalls.
 		return w.movedAt.Add(reportGrace)
+	case w.pulses(sparing):
+		return txn.Latest(w.Seen, asked).Add(probeOften)
 	}
 	return txn.Latest(w.Seen, asked).Add(w.probeWait(sparing))
 }
@@ -171,11 +176,15 @@ func (w *Watch) probeWait(sparing bool) time.Duration {
 // Probe notes that a probe is being sent, and reports whether it should be a re-INVITE rather than OPTIONS.
 func (w *Watch) Probe(sparing bool) (reinvite bool) {
 	p, wait := &w.probes, w.probeWait(sparing)
-	p.waited += wait
+	if w.pulse.next = w.pulses(sparing); w.pulse.next {
+		p.waited += probeOften
+	} else {
+		p.waited += wait
+	}
 	if p.waited < probesPerReinvite*max(wait, probePaused) && (!p.acceptsAny || !w.Rerouted) {
 		return false
 	}
-	p.waited, p.insisting = 0, true
+	p.waited, p.insisting, w.pulse.next = 0, true, false
 	return true
 }
 
@@ -183,6 +192,9 @@ func (w *Watch) Probe(sparing bool) (reinvite bool) {
 // unanswered is the end Unresponsive, since some ignore OPTIONS. Audio that has come meanwhile is answer enough,
 // unless it is the end's new connection that is in question.
 func (w *Watch) Insist() (reinvite bool) {
+	if p := &w.pulse; p.seq != 0 && p.seq == w.probes.last.seq && !p.replies && w.Touch() == InTouch {
+		return false
+	}
 	w.probes.insisting = w.Missing() || w.Severed && w.Touch() == Unresponsive || !w.audio.flowing() || w.probes.last.at.Sub(w.audio.lastAt) > closeEnough
 	return w.probes.insisting
 }
@@ -192,6 +204,7 @@ func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
 
 // Replied takes any response, and whether it says that the end is gone.
 func (w *Watch) Replied(seq uint32, gone bool) {
+	w.pulse.replies = w.pulse.replies || seq == w.pulse.seq
 	if w.probes.last.seq == seq && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
 		raise(&w.tried, w.probes.last.at)
 	}

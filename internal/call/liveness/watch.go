@@ -20,6 +20,7 @@ type Watch struct {
 	ignoredSince time.Time
 	movedAt      time.Time // When its connection changed servers.
 	probes       probes
+	pulse        pulse
 	inquiry      *inquiry // Set from when an answered end leaves the call until its bill is final.
 	told         summary  // As of the last TakeNews.
 	savedFlowing bool     // The stored call says that its audio flows.

@@ -326,12 +326,16 @@ func TestRecordSaysHowTheCallWentAndEnded(t *testing.T) {
 		desk, carrier := w.phone("100"), w.carrier("first")
 		facts := func(c *calltest.Call) string {
 			r := w.recordOf(c)
-			return fmt.Sprintln(r.Status, r.Codec, r.HungUpBy, r.Legs[0].Status, r.Legs[1].Status)
+			facts := []any{r.Status, r.Codec, r.HungUpBy}
+			for _, leg := range r.Legs {
+				facts = append(facts, leg.Status)
+			}
+			return fmt.Sprintln(facts...)
 		}
 		a := desk.Dial(outside)
 		w.rings(carrier).Refuse(488, "")
 		w.rings(carrier).Refuse(488, "") // The second offer has both laws of G.711.
-		expect(w, "a refusal", facts(a), "488   488 488\n")
+		expect(w, "a refusal", facts(a), "488   488 488 488\n")
 		a, _ = w.connect(desk, outside, carrier)
 		a.HangUp()
 		expect(w, "a call", facts(a)+fmt.Sprint(w.recordOf(a).SilentMS), "200 PCMU caller 200 200\n0")

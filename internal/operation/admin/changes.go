@@ -19,6 +19,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/level"
+	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
@@ -111,6 +112,7 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 	if err != nil {
 		return api.Changed{}, err
 	}
+	change.CheckForward = routing.DeadEnd
 	outcome, err := s.Provisioning.Apply(ctx, change, options)
 	if err == nil && outcome.Diff.Deleted > 0 {
 		err = revokeOrphans(ctx, s.Store, tokens, s.Provisioning.Current())

@@ -272,6 +272,7 @@ func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, clea
 	file, err := c.file(ref, thing)
 	if err = cmp.Or(err, takeUploads(&file)); err == nil {
 		change := directory.Change{File: file, Cleared: cleared, MoveNumbers: ref.Kind == directory.KindNumber} // It names this one number and its tenant.
+		change.RefuseDeadEnds = true
 		changed, err = c.apply(ctx, change, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
 			// The preconditions come last, or they would tell a tenant what another has.
 			return cmp.Or(condition(snapshot), mayPut(ctx, snapshot, ref, file), c.unchanged(ctx, snapshot, ref))

@@ -36,6 +36,9 @@ type Change struct {
 	Delete []Ref `json:"delete,omitempty"`
 	// Cleared names fields that File omits on purpose. They do not stay, though they otherwise would.
 	Cleared []string `json:"-"`
+	// CheckForward, if set, judges each new forward. One that leads nowhere gets a warning, unless RefuseDeadEnds is set.
+	CheckForward   ForwardCheck `json:"-"`
+	RefuseDeadEnds bool         `json:"-"`
 	// Level is one that the cluster has reached.
 	Level level.Level `json:"-"`
 	// By is the tenant whose own token makes the change, if any.
@@ -176,11 +179,12 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 			e.checkSense(next, change)
 		}
 	}
+	deadEnds := e.checkForwards(next, change)
 	if len(e.problems) > 0 {
 		return nil, Diff{}, e.problems
 	}
 	diff := e.diff(next)
-	diff.Warnings = append(omitted.Lines(), next.warnings(change, s)...)
+	diff.Warnings = slices.Concat(omitted.Lines(), next.warnings(change, s), deadEnds.Lines(), e.surprises(next).Lines())
 	return next, diff, nil
 }
 
@@ -231,6 +235,7 @@ type edit struct {
 	parkings   map[string]string // The extension that the change gives each tenant's.
 	domains    []domainClaim
 	later      []reference
+	forwards   []newForward
 	problems   Problems
 
 	// replaced has the stored sounds to which the change gives other audio, each with a field that names it.

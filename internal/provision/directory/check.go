@@ -143,6 +143,7 @@ func (e *edit) checkPhone(at place, tenant Tenant, p Phone) {
 	for field, to := range p.destinations() {
 		e.needsDestination(at, field, tenant.Name, to)
 	}
+	e.noteForwards(at, tenant.Name, p)
 	e.unshared(at, Ref{KindPhone, tenant.Name, p.Extension})
 }
 

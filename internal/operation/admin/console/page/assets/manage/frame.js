@@ -38,7 +38,11 @@ export const explained = (error) => (error instanceof Refusal ? sentence(error.m
 export const mayPass = (error) => !(error instanceof Refusal) || error.status >= 500 || error.status === 429;
 
 /** @param {...string} parts */
-export const apiPath = (...parts) => parts.map(encodeURIComponent).join("/");
+export function apiPath(...parts) {
+  // A browser would take these for steps in the path, and ask for something else.
+  if (parts.some((part) => part === "." || part === "..")) throw new Refusal(422, "a name or an extension cannot be just dots");
+  return parts.map(encodeURIComponent).join("/");
+}
 
 /** @param {...string} address */
 export const go = (...address) => location.assign(link("", ...address).href);

@@ -1,0 +1,48 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const americanEmergency = "911"
+
+// surprises returns what a change does that its author may have overlooked.
+func (e *edit) surprises(next *Snapshot) (warnings Remarks) {
+	var found [][2]string
+	for key, value := range e.writes {
+		if value == nil {
+			continue
+		}
+		ref := refOf(key)
+		if text := e.surprise(next, ref); text != "" {
+			found = append(found, [2]string{text, ref.String()})
+		}
+	}
+	slices.SortFunc(found, func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
+	for _, one := range found {
+		if warnings.Add(one[0], one[1]); len(warnings) > maxRemarked {
+			break
+		}
+	}
+	return warnings
+}
+
+func (e *edit) surprise(next *Snapshot, ref Ref) string {
+	if ref.Kind == KindNumber {
+		if from, to := e.base.Owner(ref), next.Owner(ref); from != "" && from != to {
+			return fmt.Sprintf("this moves from tenant %s to tenant %s", from, to)
+		}
+	}
+	switch {
+	case !slices.Contains(extensionKinds, ref.Kind) || e.base.holds(ref):
+	case next.get(KindEmergency, "", ref.Name) != nil:
+		return "whoever dials this extension calls the emergency service instead"
+	case ref.Name == americanEmergency && next.countryCode(ref.Tenant) == "1":
+		return "whoever dials " + americanEmergency + " in an emergency reaches this extension instead"
+	case strings.HasPrefix(ref.Name, "*"):
+		return "an extension that begins with a star replaces any feature code with the same digits"
+	}
+	return ""
+}

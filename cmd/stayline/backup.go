@@ -46,6 +46,9 @@ func printSummary(cmd *cobra.Command, verb string, summary backup.Summary, err e
 	if err == nil && summary.Recordings > 0 {
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d recordings\n", verb, summary.Recordings)
 	}
+	if err == nil && summary.LacksSettings {
+		cmd.PrintErrln("the node runs the earlier release, so this backup also lacks agents' statuses, queues' counts and PINs that were changed by phone")
+	}
 	if err == nil && len(summary.Lost) > 0 {
 		err = fmt.Errorf("the backup is written, but lacks %d messages or greetings of whose sound no copy is left, such as %s", len(summary.Lost), summary.Lost[0])
 	}

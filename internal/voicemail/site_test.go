@@ -109,10 +109,14 @@ func (s *site) start(i int) {
 	})
 	mux := http.NewServeMux()
 	k.Serve(mux)
+	var serving sync.RWMutex // Closing the server waits for no request, which could then write to a folder that is being removed.
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		m.hung.RLock()
 		defer m.hung.RUnlock()
-		mux.ServeHTTP(w, r)
+		if serving.TryRLock() {
+			defer serving.RUnlock()
+			mux.ServeHTTP(w, r)
+		}
 	})}
 	var listener net.Listener
 	s.await("its port is free", func() bool { // A child that another test is starting has a copy of each socket.
@@ -134,6 +138,7 @@ func (s *site) start(i int) {
 		cancel()
 		_ = server.Close()
 		k.Close()
+		serving.Lock()
 		tasks.Wait()
 	})
 	s.Cleanup(m.stop)

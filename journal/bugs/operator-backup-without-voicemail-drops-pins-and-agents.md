@@ -12,4 +12,4 @@
 
 **Test.** `TestSettingsAreExportedWithoutSound` and `TestARestoreThatIsRunAgainKeepsWhatPhonesHaveSet`.
 
-**Cost.** A node of ca0c8924 refuses that request, so this command's `--without-voicemail` needs an upgraded node.
+**Cost.** A node of ca0c8924 [cannot list them](operator-small-backup-fails-in-upgrade.md).

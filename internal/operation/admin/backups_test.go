@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/records/backup"
@@ -117,5 +120,21 @@ func TestAPartWithoutItsRecordingIsNotRestored(t *testing.T) {
 	nettest.Must(t, old.client.Do(t.Context(), api.Request{Method: http.MethodPost, Path: "/v1/notes", Body: stray}, nil))
 	if nettest.Must(t, fresh.restore(old.backUp(true))); fresh.holdings() != without {
 		t.Errorf("the cluster has %s", fresh.holdings())
+	}
+}
+
+func TestASmallBackupIsTakenFromANodeOfTheLastRelease(t *testing.T) {
+	h := newHarness(t)
+	h.atLevelTwo()
+	earlier := httptest.NewUnstartedServer(&httputil.ReverseProxy{Transport: h.client, Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Path = strings.Replace(r.In.URL.Path, "/v1/notes", "/v1/tokens", 1) // That list takes only the parameters of paging.
+	}})
+	earlier.TLS = must(serverTLS(h.secret, config.Node{Name: "s1", Endpoint: h.nodes[0].Endpoint}))
+	earlier.EnableHTTP2 = true
+	earlier.StartTLS()
+	defer earlier.Close()
+	summary, err := backup.Save(t.Context(), h.client.At(earlier.Listener.Addr().String()), filepath.Join(t.TempDir(), "backup"), false, nil)
+	if err != nil || !summary.LacksSettings {
+		t.Errorf("got %+v, %v", summary, err)
 	}
 }

@@ -190,6 +190,8 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 			size = route.maxBody
 		}
 		if !grant.allowance.begin(size) {
+			_ = call.SetReadDeadline(time.Now().Add(soundTimeout))
+			_, _ = io.CopyN(io.Discard, request.Body, size) // Many clients read no answer before they have sent all.
 			call.SetHeader("Retry-After", "1")
 			_ = huma.WriteErr(r.api, call, http.StatusTooManyRequests,
 				fmt.Sprintf("a token may make %d requests a second to a node, and %d at once, with %d MiB in all", requestsPerSecond, requestsAtOnce, bytesAtOnce>>20))

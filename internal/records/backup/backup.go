@@ -20,6 +20,8 @@ type Summary struct {
 	Tenants, Records, Messages, Recordings int
 	// Lost has the keys of the messages and greetings that were left out, because no copy of their sound is left.
 	Lost []string
+	// LacksSettings says that a node of level 2 was asked for the notes without sound, which it cannot list apart.
+	LacksSettings bool
 	// CompleteUntil is the time before which every call that ended is among the records.
 	CompleteUntil time.Time
 }
@@ -56,7 +58,8 @@ func Save(ctx context.Context, client *api.Client, path string, withVoicemail bo
 			summary.count(progress)
 		}
 		if identity.Level >= level.Two {
-			if err := summary.saveNotes(notesOf(ctx, client, withVoicemail), file, progress); err != nil {
+			err := summary.saveNotes(notesOf(ctx, client, withVoicemail), file, progress)
+			if summary.LacksSettings = identity.Level == level.Two && refusesWithoutSound(err); err != nil && !summary.LacksSettings {
 				return err
 			}
 		}

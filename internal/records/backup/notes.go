@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"iter"
 	"net/http"
 	"net/url"
@@ -22,6 +23,13 @@ import (
 // notesPerRequest keeps a request for many small files well within its time.
 const notesPerRequest = 2000
 
+const withoutSound = "without_sound"
+
+func refusesWithoutSound(err error) bool {
+	refusal, refused := errors.AsType[*api.Error](err)
+	return refused && slices.ContainsFunc(refusal.Errors, func(cause api.Cause) bool { return cause.Location == "query."+withoutSound })
+}
+
 // noteLister yields those of a cluster's notes whose keys have a prefix, in order.
 type noteLister func(prefix string) iter.Seq2[api.Note, error]
 
@@ -34,7 +42,7 @@ func notesOf(ctx context.Context, client *api.Client, withSound bool) noteLister
 		onward := api.Items(ctx, func(ctx context.Context, cursor string) (api.Page[api.Note], error) {
 			query := url.Values{"limit": {strconv.Itoa(limit)}, "cursor": {cmp.Or(cursor, base64.RawURLEncoding.EncodeToString([]byte(prefix)))}}
 			if !withSound {
-				query.Set("without_sound", "true")
+				query.Set(withoutSound, "true")
 			}
 			return api.Fetch[api.Page[api.Note]](ctx, client, api.Request{Path: "/v1/notes", Query: query})
 		})

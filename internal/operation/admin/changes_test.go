@@ -101,3 +101,11 @@ func TestATenantThatIsListedTwiceHasOneParking(t *testing.T) {
 	const first, second = `{"name":"acme","parking":{"extension":"700","slots":["701"]}}`, `{"name":"acme","parking":{"extension":"710","slots":["711"]}}`
 	h.expect(h.client, "hush", []exchange{{"POST /v1/changes", `{"file":{"tenants":[` + first + "," + second + "]}}", 422, "given earlier"}})
 }
+
+func TestATenantCannotTellAnothersNumberFromAFreeOne(t *testing.T) {
+	h := newHarness(t)
+	client, _ := h.issue(api.Grant{Name: "portal", Tenant: "acme"})
+	for _, number := range []string{"+12025550200", "+12025550300"} {
+		h.expect(client, "hush", []exchange{{"PUT /v1/numbers/" + number, `{"destination":"100"}`, 404, "no tenant"}})
+	}
+}

@@ -293,7 +293,8 @@ func mayPut(ctx context.Context, snapshot *directory.Snapshot, ref directory.Ref
 		return nil
 	}
 	tenant := file.Tenants[0]
-	if _, err := scope(ctx, tenant.Name); err != nil {
+	_, forbidden := scope(ctx, tenant.Name)
+	if err := cmp.Or(forbidden, requireTenant(snapshot, tenant.Name)); err != nil {
 		return err
 	}
 	if bound {
@@ -301,7 +302,7 @@ func mayPut(ctx context.Context, snapshot *directory.Snapshot, ref directory.Ref
 			return forbid(err)
 		}
 	}
-	return requireTenant(snapshot, tenant.Name)
+	return nil
 }
 
 func forbid(err error) error {

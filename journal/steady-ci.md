@@ -111,8 +111,10 @@ Reading found these, none of which had been seen to fail:
 | Those, and the commands' | That a shared disk is never slow | Their clusters' files are in memory. |
 | The relay's, and the lab's carrier | That no two tests draw one network | They claim it. |
 
-**`TestAReadWaitsForNoFollowersDisk` still assumes that no election falls into its first half second.** It failed once in 43 runs, when the leader was replaced and the election waited for the slow disks. A leader that is silent for 140 ms is rightly replaced.
+**`TestAReadWaitsForNoFollowersDisk` assumed that no election falls into its first half second.** It failed once in 43 runs, when the leader was replaced and the election waited for the slow disks. A leader that is silent for 140 ms is rightly replaced.
 That time also paces the members in four other ways, so raising it for the test would change what is tested.
+The test now compares both logs' terms around a read that waited. It fails if they are the same, and otherwise plays another round, up to ten. It passed 90 runs of 90 on two crowded cores.
+In 60 of them its members were frozen for 100 to 300 ms about once a second, and three of those met an election that would have failed the old test.
 
 Most interop tests with cases ran one after another. Side by side, twelve at a time, they take 200 s in place of 382. With that, and the races of packages that mostly wait on shared cores, CI took 11 min 26 s in place of 12 min 26 s, in one run each.
 

@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/slowdisk"
 	"stayline/internal/store"
+	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/storetest"
 )
@@ -34,11 +36,7 @@ func TestBothLogsElectWhenASyncOutlastsRaftsUsualTimeout(t *testing.T) {
 	site, disks := slowDisks(t)
 	client := site.Client(t)
 	awaitHealthy(t, client)
-	var lost int
-	storetest.Eventually(t, "one member leads both logs", func() bool {
-		lost = site.Leader(t, client)
-		return member.Leads(t.Context(), client, site.Member(lost)) == [2]bool{true, true}
-	})
+	lost, _ := leaderOfBoth(t, site, client)
 	for _, disk := range disks {
 		disk.SetDelay(2 * time.Second)
 		defer disk.SetDelay(0)
@@ -62,17 +60,38 @@ func TestAReadWaitsForNoFollowersDisk(t *testing.T) {
 	site, disks := slowDisks(t)
 	client := site.Client(t)
 	awaitHealthy(t, client)
-	session, leader := newSession(t, client, 1), site.Leader(t, client)
-	for i, disk := range disks {
-		if i != leader {
-			disk.SetDelay(3 * time.Second)
-			defer disk.SetDelay(0)
+	session := newSession(t, client, 1)
+	// A leader that its host stalls is rightly replaced, and votes do wait for disks. So a round with an election shows nothing.
+	for round := range 10 {
+		leader, terms := leaderOfBoth(t, site, client)
+		delayFollowers := func(delay time.Duration) {
+			disks[leader%3+1].SetDelay(delay)
+			disks[(leader+1)%3+1].SetDelay(delay)
 		}
+		delayFollowers(3 * time.Second)
+		key, written := fmt.Sprint("key", round), make(chan store.Result, 1)
+		session.Submit(storetest.Put(key, ""), func(result store.Result) { written <- result })
+		time.Sleep(300 * time.Millisecond)
+		read := await(session, store.Txn{Reads: []store.Query{{Key: key}}, Urgent: true})
+		waited := len(read.Pages[0].Entries) > 0 || len(written) > 0
+		if delayFollowers(0); !waited {
+			return
+		}
+		<-written
+		if _, after := leaderOfBoth(t, site, client); after == terms {
+			t.Fatalf("the read was answered only after the followers' sync: %+v", read)
+		}
+		t.Log("an election fell into round", round)
 	}
-	written := make(chan store.Result, 1)
-	session.Submit(storetest.Put("key", ""), func(result store.Result) { written <- result })
-	time.Sleep(300 * time.Millisecond)
-	if read := await(session, store.Txn{Reads: []store.Query{{Key: "key"}}, Urgent: true}); len(read.Pages[0].Entries) > 0 || len(written) > 0 {
-		t.Errorf("the read was answered only after the followers' sync: %+v", read)
-	}
+	t.Error("slow followers caused an election in every round")
+}
+
+// leaderOfBoth waits until one member leads both logs, and returns it and their terms.
+func leaderOfBoth(t *testing.T, site *storetest.Processes, client *etcd.Client) (leader int, terms [2]uint64) {
+	storetest.Eventually(t, "one member leads both logs", func() bool {
+		leader = site.Leader(t, client)
+		terms = member.Terms(t.Context(), client, site.Member(leader))
+		return min(terms[0], terms[1]) > 0 && member.Leads(t.Context(), client, site.Member(leader)) == [2]bool{true, true}
+	})
+	return leader, terms
 }

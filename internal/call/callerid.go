@@ -77,6 +77,9 @@ func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 	verstat, attested := p.verdict(l, id)
 	l.Local, fields = nameAddress(id.Name, uri+verstat), fields+attested
 	if signature := p.hunt.Signed; signature != nil && p.carrier && !p.target.Emergency {
+		if !id.Withheld && !isNumber(id.Number) { // Its carrier has put some word in the number's place.
+			fields = fields.With("Privacy", "id")
+		}
 		id.Asserted, l.Remote, fields = signature.From, "<"+p.uri(signature.To)+">", fields+signature.Fields
 	} else if p.carrier {
 		fields += p.path[0].Signature + p.hunt.signatures[l.ID].putOn(l)

@@ -78,11 +78,13 @@ func signatureIn(req *sipgo.Request, trunk directory.Trunk) *signed {
 	if uri, asserted := sip.Address(req, "P-Asserted-Identity"); asserted {
 		from = number(uri)
 	}
-	if !strings.ContainsFunc(from, unicode.IsDigit) { // A hidden caller's number may be in the token alone.
+	if !isNumber(from) { // A hidden caller's number may be in the token alone.
 		from = cmp.Or(plainText(shaken.Origin(identitiesIn(req))), from)
 	}
 	return &signed{Fields: fields, From: from, To: number(req.To().Address)}
 }
+
+func isNumber(user string) bool { return strings.ContainsFunc(user, unicode.IsDigit) }
 
 // signature is our own for one leg. It is stored only as part of the INVITE, so an heir asks again.
 type signature struct {

@@ -168,8 +168,9 @@ func TestAHiddenCallersForwardAssertsTheNumberInItsToken(t *testing.T) {
 		})
 		part := func(text string) string { return base64.RawURLEncoding.EncodeToString([]byte(text)) + "." }
 		to, from := w.carrier("first"), w.carrier("second")
-		from.User, from.Headers = "anonymous", "Identity: "+part(`{"alg":"ES256"}`)+part(`{"orig":{"tn":"14155550123"}}`)+"c2ln\r\n"
+		from.User, from.Headers = "private", "Identity: "+part(`{"alg":"ES256"}`)+part(`{"orig":{"tn":"14155550123"}}`)+"c2ln\r\n"
 		from.Dial("+13125550209")
 		expect(w, "the signed number", strings.Contains(calltest.Header(w.rings(to).Invite, "P-Asserted-Identity"), "+14155550123"), true)
+		expect(w, "its privacy", calltest.Header(to.Calls[0].Invite, "Privacy"), "id")
 	})
 }

@@ -231,7 +231,7 @@ func TestAnEndThatSkipsNumbersBeforeEveryPressIsBelievedFromTheThird(t *testing.
 	}
 }
 
-func TestAudioThatBreaksOffInAnEntryLeavesAGapAtOnce(t *testing.T) {
+func TestAudioThatBreaksOffInAnEntryLeavesAGapBeforeItEnds(t *testing.T) {
 	for want, suppressesSilence := range map[string]bool{"4?": false, "4": true} {
 		p, c := &phone{step: 160}, caller{keys: media.Keys{On: true}}
 		if p.talk(50); suppressesSilence {
@@ -241,7 +241,10 @@ func TestAudioThatBreaksOffInAnEntryLeavesAGapAtOnce(t *testing.T) {
 		p.talk(5)
 		l := New(1, c.keys, false, 0)
 		c.listen(l, p.packets)
-		for _, quiet := range []time.Duration{frame, time.Second, 2 * time.Second} {
+		for _, quiet := range []time.Duration{frame, 2 * time.Second, 3 * time.Second, 4 * time.Second} {
+			if c.typed != "4" && quiet <= 3*time.Second {
+				t.Errorf("%q before the entry is about to end", c.typed)
+			}
 			l.Listen(time.Duration(len(p.packets))*frame + quiet)
 			c.typed += c.keys.Take(l.Keyed())
 			l.Follow(c.keys)

@@ -13,6 +13,8 @@ const (
 	steadyPackets = 25
 	// entryTime is how long after a key the rest of its entry may be lost.
 	entryTime = 4 * time.Second
+	// lastChance is a little before a pause ends an entry. Until then the next packet may show that nothing was lost.
+	lastChance = 2500 * time.Millisecond
 	// habitualJumps is the number of presses in a row that skip sequence numbers before that is taken for the end's way of counting.
 	habitualJumps = 2
 	comfortNoise  = 13 // RFC 3389.
@@ -42,7 +44,7 @@ func (l *line) breaksOff(now time.Duration) bool {
 	if l.broken || l.pauses || l.speech < steadyPackets || !l.hasPressed || l.heard-l.pressed > entryTime {
 		return false
 	}
-	l.broken = now-l.heard > breakTime
+	l.broken = now-l.heard > breakTime && now-l.pressed > lastChance
 	return l.broken
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // AdmitFax is AdmitRTP for T.38, whose packets name no stream, and whose ends take turns at being silent. So a phone's source
-// gives way only to the very address in its SDP. The port that its audio came from may send only keep-alives, so it gives way
+// gives way only to the very address in its SDP. The port that its audio came from gives way
 // to any until it has sent two packets in sequence.
 func (l *Latch) AdmitFax(from netip.AddrPort, data []byte, now time.Duration) bool {
 	follows := l.continuesFax(from, data)
@@ -25,13 +25,27 @@ func (l *Latch) AdmitFax(from netip.AddrPort, data []byte, now time.Duration) bo
 	return true
 }
 
-// IsLeftOver reports whether a packet of an end that has changed to T.38 is the last of its audio.
+// IsLeftOver reports whether a packet of an end that has changed to T.38 is the last of its audio, or a keep-alive of that.
 func (l *Latch) IsLeftOver(from netip.AddrPort, data []byte) bool {
-	kind := packet.Classify(data)
-	if kind == packet.Other || l.continuesFax(from, data) {
+	switch kind := packet.Classify(data); {
+	case from == l.outgoing && from != l.remote && !l.fax.proven:
+		return kind != packet.Other || !isUDPTL(data)
+	case kind != packet.IsRTP || l.continuesFax(from, data):
 		return false
 	}
-	return from == l.outgoing && !l.fax.proven || kind == packet.IsRTP && l.stream.known && packet.RTP(data).SSRC() == l.stream.ssrc
+	return l.stream.known && packet.RTP(data).SSRC() == l.stream.ssrc
+}
+
+// isUDPTL reports whether a sequence number is followed by a length, and by more bytes than that (ITU-T T.38 §9.1).
+func isUDPTL(data []byte) bool {
+	if len(data) < 4 {
+		return false
+	}
+	length := int(data[2])
+	if length >= 0x80 {
+		length = int(binary.BigEndian.Uint16(data[2:]) &^ 0x8000)
+	}
+	return length > 0 && 3+length < len(data)
 }
 
 // faxStream is the UDPTL of the source.

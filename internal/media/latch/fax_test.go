@@ -25,7 +25,17 @@ func faxingAt(port uint16) *Latch {
 }
 
 func training(sequence int) []byte {
-	return append(binary.BigEndian.AppendUint16(nil, uint16(sequence)), make([]byte, 40)...)
+	return append(append(binary.BigEndian.AppendUint16(nil, uint16(sequence)), 38), make([]byte, 40)...)
+}
+
+func TestKeepAlivesFromTheAudiosPortDoNotDrawTheFax(t *testing.T) {
+	const stun = "\x00\x00\x21\x12\xa4\x42transaction."
+	l := faxingAt(4100)
+	for _, keepAlive := range []string{"", "\r\n\r\n", "\x00\x01" + stun, "\x00\x11" + stun} {
+		if l.passes(audioPort, []byte(keepAlive), 0) || l.Target(packet.IsRTP) == audioPort {
+			t.Errorf("%q is taken for T.38", keepAlive)
+		}
+	}
 }
 
 func (l *Latch) passes(from netip.AddrPort, data []byte, now time.Duration) bool {

@@ -18,7 +18,8 @@ func (list Codecs) Fax() bool { return len(list) == 1 && list[0].fax() }
 
 // OtherFax reports whether both lists stand for T.38, with different attributes.
 func (list Codecs) OtherFax(other Codecs) bool {
-	return list.Fax() && other.Fax() && list[0].Params != other[0].Params
+	lines := func(c Codec) []string { return slices.Sorted(strings.Lines(strings.ToLower(c.Params))) }
+	return list.Fax() && other.Fax() && !slices.Equal(lines(list[0]), lines(other[0]))
 }
 
 // InOneStream leaves T.38 out of a list that has audio too.

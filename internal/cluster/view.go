@@ -113,6 +113,8 @@ type Handover struct {
 	At time.Time `cbor:"1,keyasint,omitzero"`
 	// MissedUntil, in a planned move, is the end of the last time before that in which some may have been lost.
 	MissedUntil time.Time `cbor:"2,keyasint,omitzero"`
+	// Answering, in a planned move, is how many of its phones were known to answer that holder's probes.
+	Answering int `cbor:"3,keyasint,omitzero" level:"3"`
 }
 
 // Since returns the revision that made the holder one. It is higher for each later holder.

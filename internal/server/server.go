@@ -144,7 +144,7 @@ func (s *Server) wire(cfg Config) {
 	s.copies = standby.NewHolder(standby.HolderConfig{Env: env, Relay: cfg.Relay, Enabled: !cfg.Move.Slow(), Leased: s.outages.Leased, Quiet: s.takeover.IsQuiet})
 	s.addresses = holder.NewAddresses(holder.AddressesConfig{
 		Env: env, Own: cfg.Own, Move: cfg.Move, Service: copiedService{service, s}, Takeover: s.takeover, Undelivered: cfg.Undelivered,
-		AbsentUntil: func() time.Time { return s.absence.Until() },
+		AbsentUntil: func() time.Time { return s.absence.Until() }, Answering: func(ip netip.Addr) int { return s.reach.AnsweringPhones(ip) },
 	})
 	s.mover = holder.NewMover(s.addresses, copiedConnections{cfg.Connections, s})
 	s.invites = holder.NewInvitations(s.mover, cfg.Network)

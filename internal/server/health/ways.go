@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/sip"
 )
 
@@ -29,8 +31,12 @@ type ways struct {
 	probes    uint64
 }
 
-// way outlasts a tenure, so that an address which returns to a server that is still cut off leaves again.
+// way is what is known in one tenure.
 type way struct {
+	epoch ident.Epoch
+	// vouched is how many phones answered the last holder, until one answers here. The sample stands in for witnesses
+	// meanwhile, so that an address which comes to a server that is cut off leaves again.
+	vouched int
 	// phones are a sample of those that are registered on the address, and witnesses have answered. Both are asked in turn.
 	phones, witnesses []sip.Flow
 	turn              int
@@ -43,13 +49,17 @@ type way struct {
 
 // probeWays is a part of each round. It sends nothing while the server's other probes bring answers from an address's phones.
 func (r *Reach) probeWays() {
-	if r.Now().Sub(r.ways.sampledAt) >= sampleEvery {
+	every := sampleEvery
+	if r.followTenures() {
+		every = resampleEvery
+	}
+	if r.Now().Sub(r.ways.sampledAt) >= every {
 		r.ways.sampledAt = r.Now()
 		r.SamplePhones(waySample, func(flows []sip.Flow) { r.Loop.Post(func() { r.notePhones(flows) }) })
 	}
 	for _, ip := range slices.SortedFunc(maps.Keys(r.ways.of), netip.Addr.Compare) {
 		switch w := r.ways.of[ip]; {
-		case !r.sendsFrom(ip) || !r.arrived(ip, arrivalTime) || r.Outages.Suspended() || r.Outages.catchingUp():
+		case !r.arrived(ip, arrivalTime) || r.Outages.Suspended() || r.Outages.catchingUp():
 			w.silent, w.rounds = nil, 0
 		case w.rounds >= goneRounds:
 			w.forgetSilent()
@@ -57,6 +67,22 @@ func (r *Reach) probeWays() {
 			r.probeWay(w)
 		}
 	}
+}
+
+// followTenures keeps a way for each address that is served here, and reports whether a new one still lacks its phones.
+func (r *Reach) followTenures() (lacks bool) {
+	maps.DeleteFunc(r.ways.of, func(ip netip.Addr, w *way) bool { return !r.sendsFrom(ip) || r.View.Addresses[ip].Epoch != w.epoch })
+	for ip, address := range r.View.Addresses {
+		if r.ways.of[ip] == nil && r.sendsFrom(ip) {
+			r.ways.of[ip] = &way{epoch: address.Epoch, restsUntil: r.Now().Add(arrivalTime)}
+			if address.Planned {
+				r.ways.of[ip].vouched = address.Handover.Answering
+			}
+		}
+		w := r.ways.of[ip]
+		lacks = lacks || w != nil && w.vouched > 0 && len(w.phones) == 0 && r.Now().Before(w.restsUntil)
+	}
+	return lacks
 }
 
 // probeWay follows a silence up in every round. It then asks other phones too, since the witnesses may share an office.
@@ -102,13 +128,14 @@ func (r *Reach) notePhones(flows []sip.Flow) {
 		w.phones = nil
 	}
 	for _, flow := range flows {
-		ip := flow.Local.Addr()
-		if r.ways.of[ip] == nil {
-			r.ways.of[ip] = &way{restsUntil: r.Now().Add(probeRest + ProbeEvery)}
+		if w := r.ways.of[flow.Local.Addr()]; w != nil {
+			w.phones = append(w.phones, flow)
 		}
-		r.ways.of[ip].phones = append(r.ways.of[ip].phones, flow)
 	}
 	for ip, w := range r.ways.of {
+		if w.vouched > 0 && len(w.witnesses) == 0 {
+			w.witnesses = slices.Clone(w.phones[:min(len(w.phones), wayWitnesses)])
+		}
 		if len(flows) < waySample && r.sendsFrom(ip) && r.Now().Sub(r.Addresses.InheritedAt(ip)) > arrivalTime {
 			left := func(f sip.Flow) bool { return !slices.Contains(w.phones, f) }
 			if w.witnesses, w.silent = slices.DeleteFunc(w.witnesses, left), slices.DeleteFunc(w.silent, left); len(w.silent) == 0 {
@@ -130,6 +157,9 @@ func (r *Reach) AnsweredOnWay(message sipgo.Message, flow sip.Flow) bool {
 		if w.rounds >= doubtProbes { // The way works, so those that have had their time to answer have gone.
 			w.forgetSilent()
 		}
+		if w.vouched > 0 {
+			w.vouched, w.witnesses = 0, nil
+		}
 		w.silent, w.rounds, w.restsUntil = nil, 0, r.Now().Add(probeRest+ProbeEvery)
 		if len(w.witnesses) < wayWitnesses && !slices.Contains(w.witnesses, flow) {
 			w.witnesses = append(w.witnesses, flow)
@@ -140,14 +170,25 @@ func (r *Reach) AnsweredOnWay(message sipgo.Message, flow sip.Flow) bool {
 
 func (w *way) forgetSilent() {
 	w.witnesses = slices.DeleteFunc(w.witnesses, func(f sip.Flow) bool { return slices.Contains(w.silent, f) })
-	w.silent, w.rounds = nil, 0
+	w.silent, w.rounds, w.vouched = nil, 0, 0
+}
+
+// atMostVouched limits a count of witnesses, some of which may only be standing in.
+func (w *way) atMostVouched(n int) int { return min(n, cmp.Or(w.vouched, n)) }
+
+// AnsweringPhones returns how many phones of an address are known to answer, for its next holder.
+func (r *Reach) AnsweringPhones(ip netip.Addr) int {
+	if w := r.ways.of[ip]; w != nil && w.rounds < doubtProbes {
+		return w.atMostVouched(len(w.witnesses))
+	}
+	return 0
 }
 
 // LostPhones returns how many phones of an address have stopped answering, if none of its phones answers while other
 // ends of the server do. It is otherwise 0. A server that no end answers asks to be replaced as a whole.
 func (r *Reach) LostPhones(ip netip.Addr) int {
 	if w := r.ways.of[ip]; w != nil && w.rounds >= lostRounds && r.tested && r.touchedAt.Sub(w.silentSince) > ProbeEvery {
-		return len(w.silent)
+		return w.atMostVouched(len(w.silent))
 	}
 	return 0
 }

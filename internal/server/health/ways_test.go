@@ -141,3 +141,20 @@ func TestACutOffServerWithATrunkAndFewPhonesAsksToBeDrained(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddressThatComesLeavesAgainOnlyIfItsPhonesAnsweredItsLastHolder(t *testing.T) {
+	for _, darkAlready := range []bool{false, true} {
+		giver, o := newOffice(t, 6, 0), newOffice(t, 6, 0)
+		giver.NoteInvite("call", carrier)
+		giver.silence(func(flow sip.Flow) bool { return darkAlready && flow != carrier })
+		giver.loop.Advance(3 * time.Second)
+		o.View.Addresses[four.Addr()] = cluster.Address{
+			IP: four.Addr(), Home: "first", Holder: 1, Epoch: 3, Planned: true, Handover: cluster.Handover{Answering: giver.AnsweringPhones(four.Addr())},
+		}
+		o.NoteInvite("call", carrier)
+		o.silence(func(flow sip.Flow) bool { return flow != carrier })
+		if o.loop.Advance(4500 * time.Millisecond); len(o.givenUp) == 0 != darkAlready {
+			t.Errorf("the phones were silent at the last holder: %t; it gave up %v", darkAlready, o.givenUp)
+		}
+	}
+}

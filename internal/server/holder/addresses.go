@@ -55,6 +55,8 @@ type AddressesConfig struct {
 	Undelivered Undelivered
 	// AbsentUntil returns the end of the last time in which this server may have missed the ends' messages.
 	AbsentUntil func() time.Time
+	// Answering, if set, says how many of a held address's phones are known to answer probes.
+	Answering func(ip netip.Addr) int
 }
 
 // Addresses are the service addresses that the server holds.
@@ -217,9 +219,14 @@ func (a *Addresses) give(address cluster.Address, to ident.Incarnation) {
 
 // beginHandover notes that some of the ends' messages to an address are no longer taken, unless that is known.
 func (a *Addresses) beginHandover(ip netip.Addr) {
-	if _, begun := a.handovers[ip]; !begun {
-		a.handovers[ip] = cluster.Handover{At: a.Now(), MissedUntil: txn.Latest(a.MissedUntil(ip), a.Concerning(ip, a.AbsentUntil()))}
+	if _, begun := a.handovers[ip]; begun {
+		return
 	}
+	handover := cluster.Handover{At: a.Now(), MissedUntil: txn.Latest(a.MissedUntil(ip), a.Concerning(ip, a.AbsentUntil()))}
+	if a.Answering != nil {
+		handover.Answering = a.Answering(ip)
+	}
+	a.handovers[ip] = level.Trim(a.View.Level, handover)
 }
 
 func (a *Addresses) release(ip netip.Addr, heir ident.Incarnation) {

@@ -196,3 +196,23 @@ func TestATransferorsWithholdingHoldsThroughAMenu(t *testing.T) {
 		expect(w, "the caller", c.Invite.From().Address.User, "anonymous")
 	})
 }
+
+// baresip drops a whole stream that follows only a few packets of another.
+func TestWhoTakesAParkedCallIsSentNoSilenceFirst(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			f.Tenants[0].Parking = &directory.Parking{Extension: "700", Slots: []string{"701"}}
+		})
+		w.park(w.carrier("first"), w.phone("100"), "700")
+		picker := w.phone("101").Dial("701")
+		w.until(time.Second, func() bool {
+			for _, h := range w.calls() {
+				for _, spec := range h.machine.Anchors() {
+					expect(w, "silence of our own", spec.Codecs.Play != 0 && !spec.Mute && !spec.Music.On && !spec.Peer.IsValid(), false)
+				}
+			}
+			return false
+		})
+		expect(w, "the picker", picker.State, calltest.Up)
+	})
+}

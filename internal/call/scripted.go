@@ -109,7 +109,8 @@ func (p *scripted) far(l *leg.Leg) leg.Far {
 }
 
 func (p *scripted) direct(l *leg.Leg, spec *media.Spec) {
-	if p.has(l) && (p.Answering || l.State != leg.Up) { // A transferee is still its transferor's.
+	// A transferee is still its transferor's. Whoever takes a parked call is played nothing, not even a few packets of silence.
+	if p.has(l) && (p.Answering || l.State != leg.Up && p.Program.Retrieval == nil) {
 		spec.Codecs = l.PlayerCodecs()
 		p.Direct(spec)
 	}

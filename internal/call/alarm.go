@@ -44,15 +44,19 @@ type alarm struct {
 	Desks   []string  `cbor:"2,keyasint,omitempty"`
 	Webhook bool      `cbor:"3,keyasint,omitempty"`
 	Until   time.Time `cbor:"4,keyasint"`
+	// Told has the devices that need no more.
+	Told []deskDevice `cbor:"175,keyasint,omitempty" level:"3"`
 
 	posted bool
 	askAt  time.Time
-	// mobiles have been pushed. A desk stays in Desks while one of its own is awaited, and told has its devices that need no more.
+	// mobiles have been pushed. A desk stays in Desks while one of its own is awaited.
 	mobiles sleepers
-	told    []deskDevice
 }
 
-type deskDevice struct{ desk, device string }
+type deskDevice struct {
+	Desk   string `cbor:"1,keyasint"`
+	Device string `cbor:"2,keyasint"`
+}
 
 // newAlarm returns nil if the tenant has asked for none.
 func newAlarm(dir directory.Directory, id ident.CallID, caller routing.Party, target routing.Target, now time.Time) *alarm {
@@ -130,11 +134,11 @@ func (a *alarm) located(s *step, e Located) {
 	awaited := false
 	for _, contact := range e.Contacts {
 		switch device := (deskDevice{e.Phone.Extension, contact.Device}); {
-		case slices.Contains(a.told, device):
+		case slices.Contains(a.Told, device):
 		case a.mustWake(s, e.Phone, contact):
 			awaited = true
 		default:
-			a.told, ready = append(a.told, device), append(ready, contact)
+			a.Told, ready = append(a.Told, device), append(ready, contact)
 		}
 	}
 	if !awaited {

@@ -24,3 +24,16 @@ func TestAlarmWakesAMobileAndTellsEachDeviceOnce(t *testing.T) {
 		expect(w, "pushes and messages", counts(), [3]int{1, 1, 1})
 	})
 }
+
+func TestHeirDoesNotTellADeskAgainWhileItsMobileSleeps(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(office)
+		_, desk, _ := w.mobile("100"), w.phone("100"), w.carrier("first")
+		desk.OnRequest = func(*sipgo.Request) (int, string) { return 200, "" }
+		w.phone("101").Dial("911")
+		w.wait(5 * time.Second)
+		w.takeOver()
+		w.wait(3 * time.Second)
+		expect(w, "its messages", len(desk.Requests(sipgo.MESSAGE)), 1)
+	})
+}

@@ -11,3 +11,13 @@ This bug is open, and has not been traced. The two builds ran `outage-at-peak` a
 The two bills that were printed were off by 3.0 and 2.4 s, with no doubt.
 
     test/open/scenario outage-at-peak --seed 630056
+
+## An attempt on four shared cores
+
+I ran smaller copies of the scenario after [bills were dated by their messages](../bills-by-arrival.md). All three runs were void, so they neither show the bug nor clear it.
+
+| Seed | Calls at once | The lab ran late by | Result |
+|---|---|---|---|
+| 630056 | 300 | 0.6 s | No limit was broken, in 4,679 records. |
+| 630056 | 600 | 4.7 s | One needless doubt, one dialog error at a hold in the outage, and 312 refusals |
+| 305898 | 600 | 4.0 s | Two healthy servers were fenced, one call was lost, and 12 bills were wrong. |

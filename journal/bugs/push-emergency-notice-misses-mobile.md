@@ -12,4 +12,4 @@
 
 **Test.** `TestAlarmWakesAMobileAndTellsEachDeviceOnce`, and [the script](../../test/repro/push-emergency-notice-misses-mobile).
 
-**Cost.** After a takeover, a desk phone may be told twice while a mobile of its extension is still awaited.
+**Cost.** After a takeover below level 3, a desk phone may be told twice while a mobile of its extension is still awaited.

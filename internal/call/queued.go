@@ -120,7 +120,6 @@ func (s *step) noteAgent(agent string, l *leg.Leg) {
 
 // leaveQueue is for a script that ends. An agent may have been kept for its caller.
 func (p *scripted) leaveQueue(s *step) {
-	s.share(p.Target.Tenant, p.Since, s.Now)
 	p.leaveCallback(s)
 	if visit, joined := p.Program.Caller.Visit(p.Target.Tenant, s.Now); joined {
 		s.Record.Queues = append(s.Record.Queues, visit)

@@ -68,6 +68,7 @@ func (s *step) endScript() {
 	if p := s.Script; p != nil {
 		p.leaveQueue(s)
 		p.stopSupervising(s)
+		s.share(p.Target.Tenant, p.Since, s.Now)
 		s.Record.Answer(p.Target.Tenant, s.Now.Sub(p.Since))
 		s.ScriptSerial, s.Script, s.released = p.Serial, nil, append(s.released, p.Held()...)
 		s.Note(leg.Scripted)

@@ -32,6 +32,9 @@ import (
 // relightEvery is how often one server asks which mailboxes have changed.
 const relightEvery = 250 * time.Millisecond
 
+// othersReturnWithin is how long a member that starts alone allows for members of which its disk may know nothing.
+const othersReturnWithin = time.Hour
+
 func (n *node) dialSounds(ctx context.Context) *client.Client {
 	return client.New(ctx, client.Config{
 		Probe: n.store.Probe(), Members: func() []cluster.Member { return n.view.Load().Members.List },
@@ -54,8 +57,12 @@ func (n *node) startKeeper(ctx context.Context, own ledger.Copy) (*keeper.Keeper
 	if err := errors.Join(s3Err, mailErr); err != nil {
 		return nil, err
 	}
+	started := time.Now()
 	n.delivery = &delivery.Config{
 		Mailboxes: n.mailboxes(), Copy: own, Recordings: n.sounds, Now: clock.Now, Leads: n.leads, Troubles: &trouble.Node, Log: n.log,
+		MayBeOld: func() bool {
+			return s3 != nil && len(n.view.Load().Members.List) <= 1 && time.Since(started) < othersReturnWithin
+		},
 		Directory: func() directory.Directory { return n.provisioning.Current() },
 		Latest:    func(ctx context.Context) (directory.Directory, error) { return n.provisioning.Latest(ctx) },
 	}

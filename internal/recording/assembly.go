@@ -76,14 +76,14 @@ func (a *Assembly) Parts() (ids []sounds.ID) {
 
 // Ended reports whether the chunks of the last part show that no more are on the way.
 func (a *Assembly) Ended(chunks []sounds.Chunk) bool {
-	const clocksMS = 100 // By which the anchor's may be behind the owner's.
+	const slackMS = 250 // Clocks differ, and an anchor may never learn of so short a stretch.
 	untilMS := a.recording.LengthMS
 	for _, gap := range slices.Backward(a.marked) {
-		if gap.UntilMS == untilMS {
+		if gap.UntilMS > untilMS-slackMS {
 			untilMS = gap.FromMS
 		}
 	}
-	return sounds.Ended(chunks, (untilMS-clocksMS)*bytesPerMS-int64(len(a.parts)-1)*media.PartBytes)
+	return sounds.Ended(chunks, (untilMS-slackMS)*bytesPerMS-int64(len(a.parts)-1)*media.PartBytes)
 }
 
 // Join returns a part's file, given its chunks. It may be repeated. A later part that has no sound has no file.

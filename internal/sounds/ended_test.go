@@ -6,7 +6,7 @@ import (
 	"stayline/internal/base/ident"
 )
 
-func TestChunksHaveEndedOnceEachRecentHolderSaysSo(t *testing.T) {
+func TestChunksHaveEndedOnceTheLastHolderSaysSo(t *testing.T) {
 	sound := func(holder ident.Incarnation, at int64) Chunk {
 		return Chunk{Holder: holder, Offset: at, Audio: make([]byte, 100)}
 	}
@@ -22,8 +22,8 @@ func TestChunksHaveEndedOnceEachRecentHolderSaysSo(t *testing.T) {
 		"a mark":                  {[]Chunk{mark(1, 100), sound(1, 0)}, 100, true},
 		"sound after the mark":    {[]Chunk{mark(1, 100), sound(1, 200)}, 0, false},
 		"the mark of a hold":      {[]Chunk{sound(1, 0), mark(1, 100)}, 900, false},
-		"a holder that just left": {[]Chunk{sound(1, 0), sound(2, 100), mark(2, 200)}, 0, false},
-		"one that died long ago":  {[]Chunk{sound(1, 0), sound(2, 1e6), mark(2, 2e6)}, 0, true},
+		"a holder that just died": {[]Chunk{sound(1, 0), sound(2, 100), mark(2, 200)}, 0, true},
+		"an heir that goes on":    {[]Chunk{sound(1, 0), mark(1, 100), sound(2, 100)}, 0, false},
 	} {
 		if Ended(c.chunks, c.until) != c.want {
 			t.Errorf("%s: want %v", name, c.want)

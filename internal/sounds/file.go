@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/zaf/g711"
 
@@ -61,24 +60,18 @@ func Join(chunks []Chunk) []byte {
 	return audio
 }
 
-// Ended reports whether a recording's chunks show that no more are on the way. One holder must have marked its end after all
-// of the sound, and no sooner than until. So must each that recorded near that end.
+// Ended reports whether a recording's chunks show that no more are on the way: an end mark follows all of the sound, and
+// is no sooner than until. An earlier holder is dead by then, or has found the store working too.
 func Ended(chunks []Chunk, until int64) bool {
-	const near = int64(media.StoreTime/time.Second) * media.Channels * media.SampleRate
-	recorded, marked, last := map[ident.Incarnation]int64{}, map[ident.Incarnation]int64{}, int64(-1)
+	marked := int64(-1)
 	for _, c := range chunks {
-		if end := c.Offset + int64(len(c.Audio)); len(c.Audio) > 0 {
-			recorded[c.Holder], until = max(recorded[c.Holder], end), max(until, end)
+		if len(c.Audio) > 0 {
+			until = max(until, c.Offset+int64(len(c.Audio)))
 		} else {
-			marked[c.Holder], last = max(marked[c.Holder], end), max(last, end)
+			marked = max(marked, c.Offset)
 		}
 	}
-	for holder, end := range recorded {
-		if end > until-near && marked[holder] < end {
-			return false
-		}
-	}
-	return last >= max(0, until)
+	return marked >= max(0, until)
 }
 
 // NewFile returns the file with these contents.

@@ -12,8 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/ledger/notes"
+	"stayline/internal/provision/directory"
+	"stayline/internal/recording"
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/bucket"
 	"stayline/internal/voicemail/mailbox"
@@ -28,8 +33,10 @@ type bucketSite struct {
 	onFetch atomic.Pointer[func(context.Context) bool]
 }
 
-func newBucketSite(t *testing.T) *bucketSite {
-	s := &bucketSite{site: newSite(t, nil), s3: servertest.NewS3Server(t)}
+func newBucketSite(t *testing.T) *bucketSite { return withBucket(t, newSite(t, nil)) }
+
+func withBucket(t *testing.T, plain *site) *bucketSite {
+	s := &bucketSite{site: plain, s3: servertest.NewS3Server(t)}
 	s.s3.Start()
 	settings := s.s3.Config
 	target := must(url.Parse(settings.URL))
@@ -142,4 +149,37 @@ func TestAnObjectIsMissingOnlyIfABucketThatWorksLacksIt(t *testing.T) {
 	if _, err := must(bucket.Open(settings)).Get(t.Context(), m.File); errors.Is(err, sounds.ErrMissing) {
 		t.Error("a gateway that finds nothing at all has lost it")
 	}
+}
+
+func TestADeletionThatWaitsForS3OutlastsTheUpgrade(t *testing.T) {
+	log := ledgertest.Unopened()
+	must(ledger.Do(t.Context(), log, &ledger.Open{}))
+	must(ledger.Do(t.Context(), log, &ledger.Raise{To: level.Two}))
+	s := withBucket(t, siteAround(t, log, nil))
+	_, m := s.moved(1)
+	if len(s.notes(sounds.ObjectPrefix)) > 0 {
+		t.Error("an object is noted at level 2")
+	}
+	s.s3.Kill()
+	nettest.Must(t, s.Delete(t.Context(), m))
+	must(ledger.Do(t.Context(), log, &ledger.Raise{To: level.Three}))
+	s.await("the object is noted", func() bool { return len(s.notes(sounds.ObjectPrefix)) == 1 })
+	s.s3.Start()
+	s.await("the object is deleted", func() bool { return s.s3.Objects() == 0 })
+}
+
+func TestAMemberThatMayRunFromAnOldImageDoesNotExpireByItsLimit(t *testing.T) {
+	s := newSite(t, nil)
+	s.provision(directory.File{}, 30)
+	c := s.call("acme").speak().confirm()
+	s.awaitDisks(1, 0)
+	s.restart(0, func(*member) {
+		s.mayBeOld.Store(true)
+		must(s.Commit(t.Context(), notes.Txn{Add: []notes.Addend{{Key: recording.UsedKey(notes.Tenant{Name: "beta"}), N: 1 << 50}}}))
+		s.ahead.Store(int64(31 * 24 * time.Hour))
+	})
+	s.await("it has come to the next tenant", func() bool { return s.members[0].has("recordings_full") })
+	must(s.Message(t.Context(), c.draft.ID))
+	s.provision(directory.File{}, 29)
+	s.awaitDisks(0, 0)
 }

@@ -39,16 +39,17 @@ import (
 type site struct {
 	*testing.T
 	voicemail.Mailboxes
-	log     *ledgertest.Log
-	server  *ledger.Session
-	tls     *tls.Config
-	client  *client.Client
-	members [3]*member
-	dir     atomic.Pointer[directory.Snapshot]
-	ahead   atomic.Int64 // How far the cluster's time is.
-	send    delivery.Sender
-	bucket  *bucket.Bucket
-	calls   int
+	log      *ledgertest.Log
+	server   *ledger.Session
+	tls      *tls.Config
+	client   *client.Client
+	members  [3]*member
+	dir      atomic.Pointer[directory.Snapshot]
+	ahead    atomic.Int64 // How far the cluster's time is.
+	send     delivery.Sender
+	bucket   *bucket.Bucket
+	mayBeOld atomic.Bool
+	calls    int
 }
 
 type member struct {
@@ -69,10 +70,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newSite(t *testing.T, send delivery.Sender) *site {
+func newSite(t *testing.T, send delivery.Sender) *site { return siteAround(t, ledgertest.New(), send) }
+
+func siteAround(t *testing.T, log *ledgertest.Log, send delivery.Sender) *site {
 	t.Parallel()
 	ip := nettest.Loopback24(t).Addr().Next()
-	s := &site{T: t, log: ledgertest.New(), tls: must(keys.NewSecret().TLS("test", ip)), send: send}
+	s := &site{T: t, log: log, tls: must(keys.NewSecret().TLS("test", ip)), send: send}
 	s.server = s.log.Session(t.Context(), 1)
 	var listed []cluster.Member
 	for i := range s.members {
@@ -129,6 +132,7 @@ func (s *site) start(i int) {
 	tasks.Go(func() {
 		delivery.Run(ctx, delivery.Config{
 			Mailboxes: s.Mailboxes, Copy: own, Recordings: s.client, Send: s.send, Now: s.now, Leads: leads, Troubles: &m.troubles, Log: log,
+			MayBeOld:  s.mayBeOld.Load,
 			Directory: func() directory.Directory { return s.dir.Load() },
 			Latest:    func(context.Context) (directory.Directory, error) { return s.dir.Load(), nil },
 		})

@@ -29,6 +29,7 @@ type mover struct {
 	folder   *opened
 	objects  map[string]bool // Nil until they are listed.
 	own      map[string]bool // See readOwn.
+	unnoted  map[string]bool // Those of them that have no note yet.
 	listedAt time.Time
 	settled  progress        // As of the last round that left nothing to do.
 	absent   int             // The files that the ledger has in the bucket, and that are not there.

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -32,27 +33,34 @@ func (m *mover) readOwn(ctx context.Context) (named, error) {
 	if err != nil {
 		return wanted, err
 	}
-	noting := m.noting()
-	if noting || m.own == nil {
-		m.own = noted
+	if m.unnoted == nil {
+		m.unnoted = map[string]bool{}
+	}
+	for name := range wanted.files {
+		if !noted[name] {
+			m.unnoted[name] = true
+		}
+	}
+	maps.Copy(noted, m.unnoted)
+	if m.own = noted; !m.noting() {
+		return wanted, nil
 	}
 	var fresh []notes.Note
-	for name := range wanted.files {
-		if !m.own[name] && noting {
-			fresh = append(fresh, notes.Note{Key: sounds.ObjectPrefix + name, Value: []byte{1}})
-		}
-		m.own[name] = true
+	for name := range m.unnoted {
+		fresh = append(fresh, notes.Note{Key: sounds.ObjectPrefix + name, Value: []byte{1}})
 	}
 	for batch := range slices.Chunk(fresh, notesAtOnce) {
 		if err := m.commit(ctx, []notes.Txn{{Put: batch}}); err != nil {
 			return wanted, err
 		}
 	}
+	m.unnoted = nil
 	return wanted, nil
 }
 
 // disown returns what follows the deletion of an object.
 func (m *mover) disown(name string) []notes.Txn {
+	delete(m.unnoted, name)
 	if delete(m.own, name); !m.noting() {
 		return nil
 	}

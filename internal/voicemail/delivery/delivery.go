@@ -46,6 +46,8 @@ type Config struct {
 	Latest    func(context.Context) (directory.Directory, error)
 	// Now is the cluster's time.
 	Now func() time.Time
+	// MayBeOld reports whether the member may run from an old image, and could destroy sound that other members keep.
+	MayBeOld func() bool
 	// Leads reports whether this member leads the store. Nothing is harmed if two think so.
 	Leads    func() bool
 	Troubles *trouble.Board

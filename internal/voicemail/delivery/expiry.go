@@ -28,11 +28,21 @@ const after = "\xff"
 type expirer struct {
 	Config
 	expiredAt time.Time
+	found     directory.Directory // The provisioning with which the member first led.
 }
 
 func (e *expirer) round(ctx context.Context) (failure error) {
 	if !e.Leads() {
 		return nil
+	}
+	if e.found == nil {
+		reading, cancel := context.WithTimeout(ctx, ledgerPatience)
+		defer cancel()
+		found, err := e.Latest(reading)
+		if err != nil {
+			return err
+		}
+		e.found = found
 	}
 	due := time.Since(e.expiredAt) >= expireEvery
 	for from := ""; ; {
@@ -103,7 +113,7 @@ func (e *expirer) expiredMessages(ctx context.Context, tenant notes.Tenant, limi
 func (e *expirer) expire(ctx context.Context, tenant notes.Tenant, daysOf func(directory.Tenant) int, before func(context.Context, notes.Tenant, time.Time) ([]notes.Txn, error)) error {
 	known, _ := e.Directory().Tenant(tenant.Name)
 	days := daysOf(known)
-	if days == 0 {
+	if found, _ := e.found.Tenant(tenant.Name); days == 0 || days == daysOf(found) && e.MayBeOld() { // The limit may have been raised since.
 		return nil
 	}
 	txns, err := before(ctx, tenant, e.Now().AddDate(0, 0, -days))

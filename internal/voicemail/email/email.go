@@ -17,6 +17,7 @@ import (
 
 	"github.com/wneessen/go-mail"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
 	"stayline/internal/sounds"
 	"stayline/internal/voicemail/mailbox"
@@ -27,13 +28,17 @@ const LongestAttached = 15 * time.Minute
 
 // A server has stepTime to take a mail. RFC 5321 §4.5.3.2.6 gives it 10 minutes after the final dot, since a client that leaves
 // sooner sends the mail twice. A session ends after sessionTime, however the server drags it out.
-const dialTime, stepTime, sessionTime = 30 * time.Second, 15 * time.Minute, 45 * time.Minute
+const stepTime, sessionTime, quitTime = 15 * time.Minute, 45 * time.Minute, 5 * time.Second
+
+// Leaving before the greeting sends nothing twice. So the wait for that grows with the message's age, up to what §4.5.3.2.1 allows.
+const leastToGreet, mostToGreet = 45 * time.Second, 5 * time.Minute
 
 // Sender is safe for concurrent use.
 type Sender struct {
-	settings config.Mail
-	password string
-	tls      *tls.Config
+	settings     config.Mail
+	password     string
+	tls          *tls.Config
+	leastToGreet time.Duration
 }
 
 // Open contacts nobody. It returns nil if no server is configured.
@@ -41,7 +46,7 @@ func Open(settings config.Mail) (s *Sender, err error) {
 	if settings.Host == "" {
 		return nil, nil
 	}
-	s = &Sender{settings: settings, tls: &tls.Config{ServerName: settings.Host, MinVersion: tls.VersionTLS12}}
+	s = &Sender{settings: settings, leastToGreet: leastToGreet, tls: &tls.Config{ServerName: settings.Host, MinVersion: tls.VersionTLS12}}
 	if settings.PasswordFile != "" {
 		if s.password, err = config.ReadSecret(settings.PasswordFile); err != nil {
 			return nil, err
@@ -81,7 +86,16 @@ func (s *Sender) send(ctx context.Context, to string, m mailbox.Message, audio [
 	if err != nil {
 		return err
 	}
-	if err = client.DialAndSendWithContext(ctx, letter); letter.IsDelivered() { // What fails after that must not send it again.
+	patience := min(max(clock.Now().Sub(m.At.Add(m.File.Length())), s.leastToGreet), mostToGreet)
+	impatient := time.AfterFunc(patience, cancel)
+	if err = client.DialWithContext(ctx); !impatient.Stop() {
+		return fmt.Errorf("the mail server has not greeted within %v", patience.Round(time.Second))
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	defer impatient.Reset(quitTime)
+	if err = client.Send(letter); letter.IsDelivered() { // What fails after that must not send it again.
 		return nil
 	}
 	return err
@@ -99,8 +113,6 @@ func (s *Sender) client(ctx context.Context) (*mail.Client, error) {
 	options := []mail.Option{
 		mail.WithPort(int(cmp.Or(s.settings.Port, port))), mail.WithTLSPolicy(policy), mail.WithTLSConfig(s.tls), mail.WithTimeout(stepTime),
 		mail.WithDialContextFunc(func(dialling context.Context, network, address string) (net.Conn, error) {
-			dialling, cancel := context.WithTimeout(dialling, dialTime)
-			defer cancel()
 			conn, err := dial(dialling, network, address)
 			if err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })

@@ -28,6 +28,8 @@ type Options struct {
 	DryRun  bool
 	// Allow, if set, may refuse the change, given the version to which it would apply.
 	Allow func(*directory.Snapshot) error
+	// Prepare, if set, is called with that version once the change is accepted, and before it is stored.
+	Prepare func(*directory.Snapshot) error
 	// Progress, if set, is told how many of the change's chunks are stored.
 	Progress func(done, total int)
 
@@ -117,6 +119,11 @@ func (p *Provisioning) commit(ctx context.Context, txn store.Txn) error {
 // write stores a new version. Each of its writes is conditional on the base's manifest,
 // so a copy that arrives late cannot bring back a chunk that has been swept.
 func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.Snapshot, r receipt, options Options) error {
+	if options.Prepare != nil {
+		if err := options.Prepare(base.snapshot); err != nil {
+			return err
+		}
+	}
 	change := rand.Uint64()
 	m := manifest{Version: base.Version + 1, Recent: append([]uint64{change}, base.Recent[:min(len(base.Recent), recentChanges-1)]...)}
 	replaced, fresh := map[*table.Chunk]chunkID{}, map[chunkID]*table.Chunk{}

@@ -105,10 +105,8 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 		return api.Changed{}, err
 	}
 	change.Level, change.By = s.View().Level, grantOf(ctx).Tenant
+	options.Prepare = func(snapshot *directory.Snapshot) error { return s.forgetFormerAgents(ctx, snapshot, change) }
 	change, err := s.datingNamesakes(ctx, change)
-	if err == nil && !options.DryRun && !change.Restored {
-		err = s.forgetFormerAgents(ctx, change)
-	}
 	if err != nil {
 		return api.Changed{}, err
 	}

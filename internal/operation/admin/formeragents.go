@@ -14,13 +14,13 @@ import (
 
 const tenantsAtOnce = 16
 
-// forgetFormerAgents deletes the statuses that deleted phones have left at the extensions to which a change adds phones.
+// forgetFormerAgents deletes the statuses that deleted phones have left at the extensions to which an accepted change adds phones.
 // That is done before the addition, since a crash could cut it off after the deletion.
-func (s *provisioningAPI) forgetFormerAgents(ctx context.Context, change directory.Change) error {
-	if change.Level < level.Two {
+func (s *provisioningAPI) forgetFormerAgents(ctx context.Context, dir *directory.Snapshot, change directory.Change) error {
+	if change.Level < level.Two || change.Restored {
 		return nil
 	}
-	dir, added := s.Provisioning.Current(), map[string]map[string]bool{}
+	added := map[string]map[string]bool{}
 	note := func(tenant, extension string) {
 		if _, known := dir.Tenant(tenant); known && dir.Stored(directory.Ref{Kind: directory.KindPhone, Tenant: tenant, Name: extension}) == nil {
 			if added[tenant] == nil {

@@ -27,10 +27,10 @@ func (s *provisioningAPI) tenantSince(ctx context.Context) (time.Time, error) {
 }
 
 // datingNamesakes dates the deletions that the first release, or its backup, left no note of: if a tenant that the change adds
-// has records already, they are a namesake's. A restore and a cluster's first change are exempt, since they may be bringing their tenants back.
+// has records already, they are a namesake's. A restore and a cluster's first tenants are exempt, since they may be bringing their tenants back.
 func (s *provisioningAPI) datingNamesakes(ctx context.Context, change directory.Change) (directory.Change, error) {
 	snapshot, err := s.latest(ctx)
-	if err != nil || change.Restored || s.Provisioning.Version() == 0 {
+	if err != nil || change.Restored || s.neverHadATenant(snapshot) {
 		return change, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
@@ -48,6 +48,14 @@ func (s *provisioningAPI) datingNamesakes(ctx context.Context, change directory.
 	maps.Copy(former, change.File.FormerTenants)
 	change.File.FormerTenants = former
 	return change, nil
+}
+
+// neverHadATenant allows for one change, such as the dates that come with restored records. It takes two to add a tenant and delete it.
+func (s *provisioningAPI) neverHadATenant(snapshot *directory.Snapshot) bool {
+	for range snapshot.Refs(directory.KindTenant, "", "") {
+		return false
+	}
+	return s.Provisioning.Version() <= 1
 }
 
 // tenantsOf returns the tenants that a change would add if they were missing.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,5 +84,38 @@ func TestATenantThatWasMadeByHandGetsNothingOfANamesakeFromABackup(t *testing.T)
 		if _, err := backup.Restore(t.Context(), fresh.client, old.backUp(true), recordsOnly, nil); err == nil || !strings.Contains(err.Error(), "tenant acme") {
 			t.Errorf("got %v", err)
 		}
+	}
+}
+
+func TestARefusedChangeLogsNobodyIn(t *testing.T) {
+	h := newOffice(t)
+	const agent, phone = " /v1/tenants/beta/agents/+12025550123", "PUT /v1/tenants/beta/phones/+12025550123"
+	listed := exchange{"PUT /v1/tenants/beta/queues/600", `{"agents":["+12025550123"]}`, 200, ""}
+	h.expect(h.client, "hush", []exchange{listed, {"PUT" + agent, `{"status":"out"}`, 200, ""}, {"DELETE /v1/tenants/beta/queues/600", "", 200, ""}})
+	stranger, _ := h.issue(api.Grant{Name: "portal", Tenant: "acme"})
+	h.expect(stranger, "hush", []exchange{{phone, `{"password":"x"}`, 403, ""}})
+	h.expect(h.client, "hush", []exchange{{phone, `{}`, 422, ""}, listed, {"GET" + agent, "", 200, `"out"`}})
+}
+
+func TestRecordsThatComeBeforeTheirTenantsStayWithTheirOwn(t *testing.T) {
+	old, fresh := newHarness(t), newEmptyHarness(t)
+	began, plan := time.Now().Add(-time.Hour), directory.Change{File: old.nodes[0].provisioning.Current().Export(true)}
+	old.records = []records.Record{
+		{ID: "aaaaaaaaaaaaaaaaaaaaaaaa", Tenant: "acme", StartedAt: began, EndedAt: began}, {ID: "bbbbbbbbbbbbbbbbbbbbbbbb", Tenant: "beta", StartedAt: began, EndedAt: began},
+	}
+	old.expect(old.client, "hush", []exchange{{"DELETE /v1/tenants/acme", "", 200, ""}})
+	must(old.client.Change(t.Context(), plan))
+	saved := old.backUp(true)
+	ctx, interrupt := context.WithCancel(t.Context()) // No archive takes the records here.
+	var restoring sync.WaitGroup
+	restoring.Go(func() { _, _ = backup.Restore(ctx, fresh.client, saved, true, nil) })
+	defer restoring.Wait()
+	defer interrupt()
+	fresh.eventually("the deletion is dated", func() bool { return !fresh.nodes[0].provisioning.Current().DeletedAt("acme").IsZero() })
+	fresh.records = old.records
+	must(fresh.client.Change(t.Context(), plan))
+	for tenant, own := range map[string]string{"acme": "", "beta": "bbbb"} {
+		client, _ := fresh.issue(api.Grant{Name: tenant, Tenant: tenant})
+		fresh.expect(client, "aaaa", []exchange{{"GET /v1/records", "", 200, own}})
 	}
 }

@@ -28,8 +28,9 @@ func (f firstCalls) add(record records.Record) {
 	}
 }
 
-// expectNoNamesake refuses a cluster in which a tenant would see the records of one that the backup knows as deleted.
-func (f firstCalls) expectNoNamesake(ctx context.Context, client *api.Client, deleted map[string]time.Time) error {
+// keepFromNamesakes gives the cluster the dates that hide deleted tenants' records from later ones. It refuses a cluster that
+// has such a tenant already, since that keeps its own history.
+func (f firstCalls) keepFromNamesakes(ctx context.Context, client *api.Client, deleted map[string]time.Time) error {
 	if maps.DeleteFunc(f, func(name string, first time.Time) bool { return !first.Before(deleted[name]) }); len(f) == 0 {
 		return nil
 	}
@@ -43,11 +44,22 @@ func (f firstCalls) expectNoNamesake(ctx context.Context, client *api.Client, de
 		here, err = directory.ReadFile(json.NewDecoder(body), listing)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	lacking := map[string]time.Time{}
 	for name := range f {
-		if err == nil && present[name] && here.FormerTenants[name].Before(deleted[name]) {
-			err = fmt.Errorf("nothing was restored: this cluster's tenant %s would see the calls of an earlier tenant of that name; "+
+		switch {
+		case !here.FormerTenants[name].Before(deleted[name]):
+		case present[name]:
+			return fmt.Errorf("nothing was restored: this cluster's tenant %s would see the calls of an earlier tenant of that name; "+
 				"use a cluster that got the tenant from a backup or from `export --with-secrets`", name)
+		default:
+			lacking[name] = deleted[name]
 		}
+	}
+	if len(lacking) > 0 {
+		_, err = client.Change(ctx, directory.Change{File: directory.File{FormerTenants: lacking}})
 	}
 	return err
 }

@@ -58,7 +58,7 @@ func (l *loader) restoreRecords(ctx context.Context, path string) error {
 		_, err = admit(ctx, l.client, saved.header)
 	}
 	if err == nil {
-		err = first.expectNoNamesake(ctx, l.client, saved.rest.FormerTenants)
+		err = first.keepFromNamesakes(ctx, l.client, saved.rest.FormerTenants)
 	}
 	if err != nil {
 		return err

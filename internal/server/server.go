@@ -211,7 +211,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.queues = dispatch.New(dispatch.Config{
 		Env: env, Store: calls, Directory: cfg.Directory, Route: s.router.Route, Working: s.outages.Leased,
-		Place: func(id ident.CallID, first call.Event) { s.edge.Begin(id, first) }, // A call-back that is refused keeps its turn.
+		Place: func(id ident.CallID, first call.Event) bool { return s.edge.Begin(id, first) }, // A call-back that is refused keeps its turn.
 	})
 	s.drain = drain.New(env, s.owner, s.mover)
 }

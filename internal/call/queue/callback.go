@@ -122,7 +122,10 @@ func (c *Callback) PutOff(agentFree time.Time, noLine bool) notes.Txn {
 	if noLine {
 		name, wait = t.line(), retryAfter
 	}
-	return notes.Txn{Put: []notes.Note{{Key: notes.PutOffKey(name), Value: notes.RestFor(agentFree, wait).Value()}}}
+	return notes.Txn{
+		If:  []notes.Condition{notes.Present(notes.HoldKey(string(t)))},
+		Put: []notes.Note{{Key: notes.PutOffKey(name), Value: notes.RestFor(agentFree, wait).Value()}},
+	}
 }
 
 // Made returns what must be written with the save that has the caller dialled.

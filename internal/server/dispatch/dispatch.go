@@ -54,7 +54,8 @@ type Config struct {
 	// Working is false while the server could begin no call.
 	Working func() bool
 	Route   func(peer.ToOwner)
-	Place   func(id ident.CallID, first call.Event)
+	// Place reports false if the server takes no new call.
+	Place func(id ident.CallID, first call.Event) bool
 }
 
 // Dispatcher is one server's.
@@ -80,7 +81,8 @@ type tenant struct {
 
 type sentHint struct {
 	agents []queue.Agent
-	at     time.Time
+	// since is when these agents were first matched with the ticket.
+	at, since time.Time
 }
 
 // New returns a Dispatcher that has surveyed nothing.
@@ -88,7 +90,7 @@ func New(cfg Config) *Dispatcher {
 	return &Dispatcher{Config: cfg, tenants: map[notes.Tenant]*tenant{}}
 }
 
-// oldest reports whether this server sweeps, and places the call-backs. Two that both think so do no harm.
+// oldest reports whether this server sweeps, and is the first to place call-backs. Two that both think so do no harm.
 func (d *Dispatcher) oldest() bool {
 	for inc, server := range d.View.Servers {
 		if inc < d.Self && d.View.Live(inc) && !server.Draining {
@@ -174,30 +176,43 @@ func (d *Dispatcher) serve(t *tenant, found *ledger.Surveyed) {
 	before := t.sent
 	t.sent = map[queue.Ticket]sentHint{}
 	for _, m := range t.roster.match(found) {
-		if t.sent[m.Ticket] = before[m.Ticket]; d.send(m, before[m.Ticket]) {
-			t.sent[m.Ticket] = sentHint{m.Agents, d.Now()}
-			hints.Inc()
-		}
+		t.sent[m.Ticket] = d.send(m, before[m.Ticket])
 	}
 }
 
-// send reports false if the hint is not this server's to send, or has been sent just now.
-func (d *Dispatcher) send(m match, last sentHint) bool {
-	age := d.Now().Sub(last.at)
-	if request, is := queue.ReadRequest(m.note); is {
-		if !d.oldest() || d.Draining() || age < d.Allow(placeAgain, 2*part.WriteTrips) {
-			return false
-		}
-		id := ident.CallID(fmt.Sprintf("%016x%08x", d.Rand.Uint64(), d.Rand.Uint32()))
-		d.Place(id, call.CallingBack{Callback: queue.Callback{Hint: m.Hint, Request: request}})
-		return true
+// send does nothing if the hint has been sent just now.
+func (d *Dispatcher) send(m match, last sentHint) sentHint {
+	same := slices.Equal(last.agents, m.Agents)
+	if !same {
+		last.agents, last.since = m.Agents, d.Now()
 	}
-	if slices.Equal(last.agents, m.Agents) && age < hintAgain {
-		return false
+	request, isRequest := queue.ReadRequest(m.note)
+	switch {
+	case isRequest && d.shouldPlace(last):
+		d.place(queue.Callback{Hint: m.Hint, Request: request}, last.since)
+	case isRequest, same && d.Now().Sub(last.at) < hintAgain:
+		return last
+	default:
+		_, id := m.note.Holder()
+		d.Route(peer.ToOwner{Call: id, Hint: &m.Hint})
 	}
-	_, id := m.note.Holder()
-	d.Route(peer.ToOwner{Call: id, Hint: &m.Hint})
-	return true
+	hints.Inc()
+	last.at = d.Now()
+	return last
+}
+
+// shouldPlace leaves a call-back to the oldest server, until that has had its time. It may be full.
+func (d *Dispatcher) shouldPlace(last sentHint) bool {
+	patience := d.Allow(placeAgain, 2*part.WriteTrips)
+	return !d.Draining() && d.Now().Sub(last.at) >= patience && (d.oldest() || d.Now().Sub(last.since) >= patience)
+}
+
+// place frees the agents for callers who wait, once every server has had its turn to take the call-back.
+func (d *Dispatcher) place(callback queue.Callback, since time.Time) {
+	id := ident.CallID(fmt.Sprintf("%016x%08x", d.Rand.Uint64(), d.Rand.Uint32()))
+	if !d.Place(id, call.CallingBack{Callback: callback}) && d.Now().Sub(since) >= placeAgain+2*spareSweep && d.View.Level >= level.Three {
+		d.Store.Transact(callback.PutOff(d.Now(), true))
+	}
 }
 
 // dropRequests takes the call-backs that are too old, or have lost their queue, out of the ledger and the survey.

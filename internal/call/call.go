@@ -49,6 +49,8 @@ type call struct {
 	Pickup   *pickup   `cbor:"30,keyasint,omitempty"`
 	Alarm    *alarm    `cbor:"31,keyasint,omitempty"`
 	Yielding *yielding `cbor:"86,keyasint,omitempty" level:"3"`
+	// LaterAlarms are those raised while Alarm was unfinished.
+	LaterAlarms []*alarm `cbor:"87,keyasint,omitempty" level:"3"`
 	// Returned is the last transfer, if it failed while its transferor was in the call.
 	Returned *transfer.Transfer `cbor:"40,keyasint,omitempty"`
 
@@ -117,7 +119,7 @@ func (c *call) Confidential() bool { return c.Script != nil }
 func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {
-	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Yielding.deadline(), c.Alarm.deadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline(), c.Verifying.deadline())
+	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Yielding.deadline(), c.alarmsDeadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline(), c.Verifying.deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)

@@ -175,7 +175,7 @@ type (
 	// FoundRinging answers FindRinging. Call is empty if none rings.
 	FoundRinging struct{ Call ident.CallID }
 	// Alerted says that the webhook has taken an Alert.
-	Alerted struct{}
+	Alerted struct{ Alert Alert }
 	// Replied answers Ask.
 	Replied struct {
 		Serial uint32

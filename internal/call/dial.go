@@ -533,7 +533,7 @@ func (s huntLegs) Reached(target *routing.Target) {
 		s.Record.Reach(reached(s.Directory, caller, *target, s.Now))
 	}
 	if target.Emergency {
-		s.Alarm = cmp.Or(s.Alarm, newAlarm(s.Directory, s.Record.ID, caller, *target, s.Now))
+		s.raise(newAlarm(s.Directory, s.Record.ID, caller, *target, s.Now))
 		// Those that seem to be down come last.
 		target.Trunks = slices.SortedStableFunc(slices.Values(target.Trunks), func(x, y string) int {
 			return cmp.Compare(min(len(s.Trunks.Flows(y)), 1), min(len(s.Trunks.Flows(x)), 1))

@@ -86,7 +86,7 @@ func (s faults) adopted(e Adopted) {
 		}
 	}
 	s.Offered = false
-	s.Alarm.prolong(s.Now)
+	s.prolongAlarms()
 	for _, l := range s.Legs {
 		s.On(l).Route().FindDevice()
 		s.On(l).Recovery().Repair(!e.Planned && !e.isLocal(l))
@@ -168,7 +168,7 @@ func (e Adopted) isLocal(l *leg.Leg) bool {
 func (s faults) resumed(e Resumed) {
 	o := s.Outage(e.Since, e.Until)
 	s.noteSilence(o)
-	s.Alarm.prolong(s.Now)
+	s.prolongAlarms()
 	// A shorter one delays no message by more than the network may.
 	interrupted := o.To.Sub(o.From) >= txn.T1 || s.Now.Sub(o.To) > liveness.LongOutage
 	if s.FaultAt = e.Since; interrupted {

@@ -44,7 +44,7 @@ func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
 			w.findRinging(r.Wanted, later)
 		case call.Alert:
 			if w.alerts = append(w.alerts, r); !w.webhookDown {
-				later(call.Alerted{})
+				later(call.Alerted{Alert: r})
 			}
 		case call.Ask:
 			later(w.answer(r))

@@ -117,9 +117,9 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.verified(e.Verdict)
 	case PushFailed:
 		s.Hunt.pushFailed(e)
-		s.Alarm.pushFailed(e)
+		s.eachAlarm(func(a *alarm) { a.pushFailed(e) })
 	case Alerted:
-		s.Alarm.alerted()
+		s.alerted(e.Alert)
 	}
 	s.Script.take(s, event)
 	s.Recorders.take(s, event)
@@ -147,7 +147,7 @@ func (s *step) located(e Located) {
 		}
 	}
 	s.Hunt.located(s, e)
-	s.Alarm.located(s, e)
+	s.eachAlarm(func(a *alarm) { a.located(s, e) })
 }
 
 func (s *step) anchored(e Anchored) {
@@ -184,9 +184,7 @@ func (s *step) settle() Effects {
 	s.out.Count = s.Saving() == leg.SaveFirst && s.needsCount()
 	s.limits.counting = s.limits.counting || s.out.Count
 	s.Hunt.releaseInvites(s)
-	if s.Alarm.settle(s) {
-		s.Alarm = nil
-	}
+	s.settleAlarms()
 	s.settleBills()
 	for _, l := range s.Legs {
 		s.On(l).SettleRequests(s.findLeg(func(next *leg.Leg) bool { return next.CallsBackFrom(l) }) != nil)

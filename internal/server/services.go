@@ -46,7 +46,7 @@ func (s services) serve(request call.Request, answer func(call.Event)) {
 	case call.FindRinging:
 		s.office.FindRinging(r.Wanted, func(id ident.CallID) { answer(call.FoundRinging{Call: id}) })
 	case call.Alert:
-		s.office.Alert(r, func() { answer(call.Alerted{}) })
+		s.office.Alert(r, func() { answer(call.Alerted{Alert: r}) })
 	case call.Sign:
 		s.office.Sign(r.Claims, func(identity string) { answer(call.Signed{Leg: r.Leg, Identity: identity}) })
 	case call.Verify:

@@ -192,3 +192,29 @@ A model that wrote none of these changes read them, and some earlier ones that t
 The same reading covered the product's changes in that range, and found no way to two owners, a panic or an unbounded queue. It left one lead, which was not run.
 `withoutCutSubnets` blames nobody when all links between two subnets are bad, even where no member then carries the calls: below level 2, without names for the sites, when every member runs a server,
 or when the links are lossy and not silent. So a subnet's only server is no longer replaced for its own bad link. Replacing it would strand its addresses, so neither choice is free.
+
+## After ca0c8924
+
+A model that had made none of these changes read their differences. It reran only the test that it tightened.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `TestRecordSaysHowTheCallWentAndEnded` has the carrier refuse a second, wider offer. | The behaviour changed on purpose. | It ignored the new third leg. **Tightened**: it wants exactly three legs, all with 488. |
+| `TestFaxBehindNATKeepsItsSourceThroughSilence` no longer refuses a first T.38 packet from the audio's port. | Yes, it required the bug. | As strict. Audio from that port is dropped, and a latched fax yields neither to it nor to a neighbour. |
+| The simulation allows a bill for a cancelled callee that answered before the CANCEL. | Yes. The carrier bills that leg. | As strict otherwise. The time is that of the first CANCEL, and the leg's length is still judged. |
+| `TestAnEmptiedMemberVotesAtOnceAndSaysWhatItLacks`, and `TestAFullOrHungMajorityRefusesNewMessagesAndLosesNone` | The rule was reversed on purpose. | As strict. The vote is shown by a write that needs it, and the member must not count as a copy. |
+| Four of the members' tests keep a learner by `KeepLearner`. | Their means no longer keeps one. | As strict; the assertions are the same. |
+| The simulated recorders store an end mark. | They no longer did what real ones do. | As strict, but these stories no longer cover a message whose mark is lost. |
+| `operator-call-during-restore-breaks-queue-counts` has another precondition. | Yes, once counts load first. | As strict. The call still falls into the restore. |
+| `TestABackupHasNoMailboxThatIsNewerThanItsProvisioning` provisions its phone. | Its backup was incomplete. | As strict |
+| `editsBesideSomebodyElse` confirms once more. | The behaviour changed on purpose. | Stricter. Nothing may be saved before that. |
+| Real phones keep their files in memory, and `leaveMessages` waits for the address to go home. | Yes for the files, since a phone that waits for a disk types late. | The assertions are the same. These keys no longer meet a move home by chance. |
+| The lab's judge of recordings reads marks, and excuses a browser's unsent packets and a retrieval. | Yes, it wanted stamps that were never sent. | As strict for holes. The excuse ends at the browser's first packet. Marks are put down to the channel's last speaker, so they cannot show a wrong speaker. |
+| The fake ledger in `player_test.go` takes no hold when a condition fails. | Yes, the real one takes none. | As strict |
+| `TestEachStrategyChoosesAmongTheFreeAgents` has its second caller join later. | Yes, all joined at time 0. | As strict, and a new test has the other order. |
+| `fence-bgp-call-never-claimed` waits 75 s for the record in place of 30. | Yes. The manual gives a phone without a connection 32 s. | Looser in time, and right. The address must still be home in 30 s, and the bill is now judged. |
+| The lab allows packets under a majority's loan. | Yes, P3 allows them. | Right, and packets after a loan count. It believes the members' logs, and looks at a burst's last packet, as it does for holders. |
+| `TestEmergencyCallIsNotRefusedForItsBody` expects a wider offer with the location. | Yes, it required the bug. | As strict. Each INVITE is counted and read. |
+| A silent end on a connection that vanishes is billed to its last sign. | Yes, it required the wrong bill. | Stricter, at 200 ms. |
+| `TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault` has a phone that ignores OPTIONS. | It no longer reached its fault. | As strict. The row above has the phone that answers. |
+| `TestARestoreKeepsANamesakesRecordsApart` restores into a cluster that lacks the tenant. | No. | **Weaker**: it dropped the target that has the tenant, in which a tester then found a leak. |

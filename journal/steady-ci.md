@@ -123,3 +123,26 @@ Most interop tests with cases ran one after another. Side by side, twelve at a t
 CI once failed two cases of `TestMenusAndVoicemailGoOnThroughFaults`, and kept only part of one case's logs. Under load the case with SRTP failed again, once in six runs: the restarted server became steady after 21 s in place of 10, so its address went home in the middle of a PIN, and the mailbox rightly asked again. The test now waits for that move, as it does before its other entries.
 
 That does not explain the other case, whose keys came by INFO and whose address had gone home 5 s earlier. It passed five runs with the entry shifted around the move. A phone that stalls for 2 s between keys would fail in that way, and the phones wrote to a shared disk, so their files are now in memory. This second cause is a guess.
+
+## Checks that could not fail, after ca0c8924
+
+A model that had written none of them read every change to the judges since fcf2955.
+
+| Check | It allowed | Now |
+|---|---|---|
+| The lab's drains | Any gap, in five scenarios without the limit and under `expect: survive` | Every drain has 200 ms by default. |
+| The lab's cut between sites | A rush of registrations on both sides | If one side is fenced, only that side is excused. |
+| The audit | SIP that waited for ARP, and 5 s for any browser's handshake | The first is [a bug](bugs/sip-waits-for-arp.md). A handshake has 2 s with no fault or in a drain. |
+| The tests of open bugs | Any failure | Only a line with `BUG: ` and the exit status 1 count. |
+| `scripts/slow` | It could not pass, so no failure stood out. | It expects only listed scripts, and named figures of named scenarios, while their bugs are open. |
+| The planted panics | 30 s for each wait | They have 5, 2 and 5 s, and passed eight runs of eight on two crowded cores. |
+| Those, and real phones | Only a lease of 1 s | `scripts/slow` runs them at the shipped lease. |
+
+**The race detector.** The first try failed `scripts/races` for any panic or time-out, and raised its limit to 25 minutes. That was wrong for CI. On two crowded cores eight of the archive's tests were still running after 13 to 20 minutes.
+A helper of `TestSyncingTheDatabaseLocksUpNoWriteOrWatcher` also panicked on a closed database, probably because its test had given up for slowness.
+So CI fails for a goroutine that has waited three minutes for a lock, and for a panic with no test's frame in its stack. The archive, the members and the ledger's log met neither in a run in which two of them reached the limit of 6 minutes.
+A hang on a channel still passes there. `scripts/slow races` fails for any panic or time-out.
+
+`sip/shaken` joined the race list after ten runs of ten. `sounds/client` and `sounds/keeper` have their tests in `voicemail`, which was on it.
+
+**Two scripts that had got new triggers** were run on a build without their fixes. `calls-carriers-retry-gets-481` shows its bug. `calls-refused-codec-mutes-baresip` shows it in its re-INVITE, but no longer in its transfer.

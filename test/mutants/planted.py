@@ -7,7 +7,7 @@ import time
 from lib import harness as h
 from lib import sipkit as k
 
-PATIENCE = 30
+LEASE = () if os.environ.get("SHIPPED_LEASE") else ("--lease", "1s")  # In CI, a stall must cause no takeover.
 
 
 def panic(place: str) -> k.Headers:
@@ -46,19 +46,19 @@ def check(office: k.Office) -> dict[str, bool]:
     for _ in range(5):
         call.end.send(info, call.peer)
     record = office.record(call)
-    checks["step"] = bool(k.poll(lambda: call.got("BYE") and far[victim].got("BYE") or None, PATIENCE))
+    checks["step"] = bool(k.poll(lambda: call.got("BYE") and far[victim].got("BYE") or None, 5))
     checks["its record"] = record["cause"] == "internal_error" and abs(record["billable_ms"] / 1000 - lasted) < 1
     checks["no server exits"] = exits(servers, 0) == 0 and heard(near[bystander], far[bystander])
     logs = "".join(log.read_text() for log in office.cluster.dir.glob("*/log"))
     checks["logs"] = "a panic ends one message" in logs and "a panic ends one call" in logs and "planted" in logs
 
     near[last].end.send(near[last].build("INFO", panic("owner")), near[last].peer)
-    checks["a panic of the owner exits"] = exits(servers, PATIENCE) == 1
-    checks["its calls go on"] = bool(k.poll(lambda: all(heard(near[line], far[line]) for line in (bystander, last)) or None, PATIENCE))
+    checks["a panic of the owner exits"] = exits(servers, 2) == 1
+    checks["its calls go on"] = bool(k.poll(lambda: all(heard(near[line], far[line]) for line in (bystander, last)) or None, 5))
     return checks
 
 
 with h.scratch() as folder:
     os.environ["STAYLINE"] = shutil.copy(os.environ["STAYLINE"], folder)  # The cluster's user must reach it.
-    with k.office("--lease", "1s") as running:  # A stall must cause no takeover.
+    with k.office(*LEASE) as running:
         h.judge("planted panics", check(running))

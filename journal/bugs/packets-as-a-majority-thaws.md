@@ -7,3 +7,13 @@ Our guess is that the thawed servers' leases had ended, and that the sender had 
 The nodes' logs were not kept, so this is not proven.
 
     test/open/scenario random-faults --seed 137763 --random-faults 200 --keep FOLDER
+
+## What has been done since
+
+Members now log what they lend, and the judge allows a standby's packets exactly while a majority's loans run. It also counts those that follow a loan, which it used to miss.
+
+A standby that froze between its check and its send could send after its loan, since the kernel enforced only its own lease. Each loan now has a deadline in the kernel too. That costs one more lookup for each packet, and a transaction about ten times a second for each borrowed address.
+The tests are `TestKernelStopsAStandbyWhoseLeaseOutlastsItsLoan` and `TestAStandbyAnswersItsNeighboursOnlyWhileItsLoanRuns`. The first rules joined a map's result to the time, which made `nft list ruleset` abort. The packet now takes its loan's mark instead.
+
+A run with the same seed, 120 calls and 24 such freezes had no packet after a lease or a loan. Five of the freezes were followed by loans, which came 0.5 to 1.3 s before their fences. That fits the guess, but the run also passes when it is judged without its loans, so it does not show the original failure.
+The run of 200 faults has not been repeated.

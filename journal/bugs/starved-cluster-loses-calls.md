@@ -14,3 +14,11 @@ The simulated phones shared those cores, and hang up after 6 to 15 s of silence.
 The two runs of `hundred-servers` also had 4 and 38 false takeovers, and [what saturates that machine](../hundred-servers.md#what-is-left) is known.
 
     test/open/scenario hundred-servers
+
+## Starved phones alone
+
+On seven servers with 250 calls, only the process of the simulated phones was stopped, for 50 to 800 ms at a time with 12 ms in between, for 45 s. Three runs had 4, 5 and 4 false takeovers, and lost no saved call.
+A server found its ends silent in one stop, and another fenced it on the first late answer that it got itself.
+
+A server whose own answers come late now waits up to 1.5 s before it replaces another, which a real cut at such a time costs too. Two runs then had 0 and 1 false takeovers. The test is `TestAServerWhoseEndsAnswerLateIsSlowToReplaceAnother`.
+The lab called those runs void, since its phones ran up to 40 s late, so their 16 to 32 wrong bills say little. The runs in the table were not repeated, and seven servers on one busy core did not start at all.

@@ -101,6 +101,7 @@ type Reach struct {
 	askedSince     time.Time // Since when another server has asked to be replaced; zero while none does.
 	severalAskedAt time.Time // When several last did.
 	asideFor       time.Duration
+	answeredLate   bool // The last answer took much longer than that end can.
 }
 
 type connectedCall struct {

@@ -18,6 +18,8 @@ const (
 	// A server that has been in doubt replaces nobody for sharedDoubt: the cause may have been common to all, and
 	// the others find at their next probe that it is over.
 	sharedDoubt = probeRest + 500*time.Millisecond
+	// A server whose own ends answer late waits for latePatience, since those of one that asks may only be later still.
+	latePatience = 1500 * time.Millisecond
 	// tryAfter is how long a server without targets waits, for one with some to act or to find itself cut off too.
 	tryAfter = probeRest + 2*ProbeEvery
 	// A server that is set aside asks for work again after firstAside, and twice as late each time until it has an answer.
@@ -75,7 +77,7 @@ func (r *Reach) heedRequesters(hasTarget bool) bool {
 // replace believes a silence only where ends are known to answer probes. A few ends may have gone away by
 // themselves, so their server is only drained, which costs a healthy one nothing.
 func (r *Reach) replace() {
-	if r.Now().Sub(r.doubtedAt) < sharedDoubt || r.Now().Sub(r.askedSince) < r.Slack {
+	if waited := r.Now().Sub(r.askedSince); r.Now().Sub(r.doubtedAt) < sharedDoubt || waited < r.Slack || r.answeredLate && waited < latePatience {
 		return
 	}
 	for _, server := range r.requesters {

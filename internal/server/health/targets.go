@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -24,13 +25,13 @@ const (
 
 // target is an end that is probed with OPTIONS.
 type target struct {
-	flow      sip.Flow
-	callID    string
-	cseq      uint32
-	askedAt   time.Time
-	missed    int
-	roundTrip time.Duration
-	answers   bool // It has answered a probe. Some ends ignore them.
+	flow                sip.Flow
+	callID              string
+	cseq                uint32
+	askedAt             time.Time
+	missed              int
+	roundTrip, quickest time.Duration
+	answers             bool // It has answered a probe. Some ends ignore them.
 }
 
 // addTarget does nothing if the end is one already, or if there are limit.
@@ -157,6 +158,10 @@ func (r *Reach) Answered(response *sipgo.Response) bool {
 	if i >= 0 {
 		t := r.targets[i]
 		t.missed, t.answers, t.roundTrip, r.Entry.ProbesWork = 0, true, r.Now().Sub(t.askedAt), true
+		if r.answeredLate = response.CSeq().SeqNo != t.cseq; !r.answeredLate {
+			t.quickest = min(t.roundTrip, cmp.Or(t.quickest, t.roundTrip))
+			r.answeredLate = t.roundTrip > t.quickest+quietRounds*surveyEvery
+		}
 		r.OnAnswer(t.flow)
 		r.touched()
 	}

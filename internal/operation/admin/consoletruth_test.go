@@ -86,6 +86,12 @@ func (m manager) typesHours(token api.Token) {
 	m.save("main", "was saved")
 	m.stored(group, `"time_zone":"Asia/Kolkata"`)
 	m.stored(group, `12-24..01-02`)
+
+	m.visit(token, "office/acme/groups/edit/200", "200")
+	m.fill("hours.time_zone", "Istanbul")
+	must(m.text(m.client, "PATCH", group, `{"hours":{"time_zone":"Europe/Istanbul"}}`)) // As a save whose answer was lost does.
+	m.save("main", "was saved")
+	m.check("the form has closed", `!$("main form")`)
 }
 
 func (m manager) leavesAMenu(token api.Token) {

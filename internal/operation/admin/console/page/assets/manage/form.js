@@ -147,8 +147,10 @@ class Form {
       this.done(`${sentence(`${this.name} was ${stored ? "saved" : "added"}`)} ${advice || ""}`, (await response.json()).warnings);
     } catch (error) {
       if (!stored || !(error instanceof Refusal) || error.status !== 412) throw error;
+      if (!(await this.catchUp())) return;
+      if (differences(this.base, this.draft).length === 0) return this.done(sentence(`${this.name} was saved`));
       // It may even have been deleted and added for somebody else, which only its user can tell.
-      if (await this.catchUp()) this.say("", "Nothing was saved, because somebody else has changed this since you opened it. The form now shows their changes with yours. Save again if both are right.");
+      this.say("", "Nothing was saved, because somebody else has changed this since you opened it. The form now shows their changes with yours. Save again if both are right.");
     }
   }
 

@@ -78,7 +78,7 @@ const timeZone = picked(() => ({
     const listed = ["UTC", ...Intl.supportedValuesOf("timeZone")];
     const city = capitals(typed.toLowerCase()).replaceAll(" ", "_");
     // Some browsers list a city only by its old name, such as Calcutta.
-    const renamed = [...new Set(listed.map((zone) => `${zone.split("/")[0]}/${city}`))].filter(isZone);
+    const renamed = listed.some((zone) => zone.toLowerCase().endsWith(`/${city.toLowerCase()}`)) ? [] : [...new Set(listed.map((zone) => `${zone.split("/")[0]}/${city}`))].filter(isZone);
     return [...new Set([...renamed, ...listed.filter((zone) => zone.toLowerCase().includes(city.toLowerCase()))])]
       .map((zone) => ({ value: zone, label: zone, name: zone.split("/").at(-1)?.replaceAll("_", " ") }));
   },

@@ -217,4 +217,5 @@ A model that had made none of these changes read their differences. It reran onl
 | `TestEmergencyCallIsNotRefusedForItsBody` expects a wider offer with the location. | Yes, it required the bug. | As strict. Each INVITE is counted and read. |
 | A silent end on a connection that vanishes is billed to its last sign. | Yes, it required the wrong bill. | Stricter, at 200 ms. |
 | `TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault` has a phone that ignores OPTIONS. | It no longer reached its fault. | As strict. The row above has the phone that answers. |
+| `centre-full-server-callback-blocks-queue` fills the server during a wrap-up. | Yes, it assumed who owns the queue's calls. | As strict; the verdict is the same. |
 | `TestARestoreKeepsANamesakesRecordsApart` restores into a cluster that lacks the tenant. | No. | **Weaker**: it dropped the target that has the tenant, in which a tester then found a leak. |

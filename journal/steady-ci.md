@@ -135,7 +135,7 @@ A model that had written none of them read every change to the judges since fcf2
 | The audit | SIP that waited for ARP, and 5 s for any browser's handshake | The first is [a bug](bugs/sip-waits-for-arp.md). A handshake has 2 s with no fault or in a drain. |
 | The tests of open bugs | Any failure | Only a line with `BUG: ` and the exit status 1 count. |
 | `scripts/slow` | It could not pass, so no failure stood out. | It expects only listed scripts, and named figures of named scenarios, while their bugs are open. |
-| The planted panics | 30 s for each wait | They have 5, 2 and 5 s, and passed eight runs of eight on two crowded cores. |
+| The planted panics | 30 s for each wait | They have 5, 2 and 5 s, and passed 18 runs of 18 on two crowded cores. |
 | Those, and real phones | Only a lease of 1 s | `scripts/slow` runs them at the shipped lease. |
 
 **The race detector.** The first try failed `scripts/races` for any panic or time-out, and raised its limit to 25 minutes. That was wrong for CI. On two crowded cores eight of the archive's tests were still running after 13 to 20 minutes.

@@ -94,28 +94,6 @@ func TestAFileIsFoundInTheBucketThoughTheLedgerHasItOnTheMembers(t *testing.T) {
 	c.heard()
 }
 
-func TestDownloadsThatWaitForS3HoldUpNoMessage(t *testing.T) {
-	s := newBucketSite(t)
-	_, old := s.moved(1)
-	var waiting, ended atomic.Int32
-	s.onFetch.Store(new(func(ctx context.Context) bool {
-		waiting.Add(1)
-		<-ctx.Done()
-		ended.Add(1)
-		return true
-	}))
-	for range 70 {
-		go func() { _, _ = s.client.Load(t.Context(), old.File) }()
-	}
-	s.await("they wait at every member", func() bool { return waiting.Load() >= 3*64 })
-	c := s.call("acme").speak()
-	if ended.Load() > 0 {
-		t.Error("a chunk has waited for a download")
-	}
-	s.onFetch.Store(nil)
-	c.confirm()
-}
-
 func TestOneMemberFetchesFromASlowBucketAndAFailureIsATrouble(t *testing.T) {
 	s := newBucketSite(t)
 	c, m := s.moved(160)

@@ -88,7 +88,7 @@ func TestCopiesAreRepairedAndNoMemberGoesBeforeThat(t *testing.T) {
 	first.heard()
 	second.heard()
 
-	nettest.Must(t, os.RemoveAll(s.members[1].dir))
+	nettest.Must(t, os.Rename(s.members[1].dir, s.members[1].dir+"-gone")) // At once, since the member writes there.
 	s.await("a folder that was deleted is filled again", func() bool { return len(s.members[1].on("files")) == 2 })
 }
 

@@ -217,9 +217,12 @@ func TestTheEndIsMarkedOnlyAfterTheLastChunk(t *testing.T) {
 		s.talk(0, 100, 1, 0)
 		s.hung.Store(false)
 		s.Stop()
-		if synctest.Wait(); len(s.marks) > 0 {
+		synctest.Wait()
+		s.store.mu.Lock()
+		if len(s.marks) > 0 {
 			t.Error("it is marked while chunks are offered")
 		}
+		s.store.mu.Unlock()
 		if s.recorder.Wait(); len(s.marks) != 1 || s.marks[0].Offset < 100*frameSize {
 			t.Errorf("the marks are %+v", s.marks)
 		}

@@ -179,10 +179,8 @@ func TestALoopThroughAnAnnouncementLeavesTheLinesFree(t *testing.T) {
 		mobile := w.carrier("first")
 		sendBack(mobile, mainNumber, false)
 		mobile.Dial(mainNumber)
-		w.wait(25 * time.Second)
-		expect(w, "the calls to the mobile", len(mobile.Requests("INVITE")), 8)
-		w.wait(time.Minute)
-		expect(w, "those a minute later", len(mobile.Requests("INVITE")), 8)
+		w.wait(2 * time.Minute)
+		expect(w, "the calls to the mobile", len(mobile.Requests("INVITE")), 16)
 	})
 }
 
@@ -199,6 +197,22 @@ func TestABusyForwardAfterAnAnnouncementIsNoLoop(t *testing.T) {
 		expect(w, "the calls put through", len(service.Calls), 40)
 		for _, c := range from.Calls {
 			expect(w, "a caller", c.State, calltest.Up)
+		}
+	})
+}
+
+func TestAGroupOfMobilesCountsAsOneRoundOfALoop(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(announceThenForward, func(t *directory.Tenant) {
+			t.MaxCalls, t.Menus[0].NoInput = 24, "560"
+			t.Groups = append(t.Groups, directory.Group{Extension: "560", Members: []directory.Destination{outside, otherOutside, "+14155550178"}})
+		})
+		from := w.carrier("second")
+		w.carrier("first").OnCall = (*calltest.Call).Ring
+		for range 4 {
+			caller := from.Dial(mainNumber)
+			w.wait(3 * time.Second)
+			expect(w, "a caller with the same number", caller.State, calltest.Up)
 		}
 	})
 }

@@ -43,10 +43,11 @@ func (c *call) usesOf(l *leg.Leg) (uses []Scope) {
 	if c.forwards(l) {
 		uses = append(uses, c.forwardScope())
 	}
-	return append(uses, c.roundScopes(l)...)
+	return uses
 }
 
-func (c *call) Uses() (uses []Scope) {
+func (c *call) Uses() []Scope {
+	uses := c.roundScopes()
 	for _, l := range c.Legs {
 		uses = append(uses, c.usesOf(l)...)
 		for _, agent := range l.Place.Occupies {

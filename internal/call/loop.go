@@ -71,10 +71,13 @@ func (s *step) noteAnswering(l *leg.Leg) {
 	}
 }
 
-// roundScopes counts the forwards of answered callers and the callers who wait, and apart those of both that are no ringing forward.
-func (c *call) roundScopes(l *leg.Leg) []Scope {
-	switch {
-	case c.Rounds == "" || !limited(l) || l.Party.Feature || !l.Ours && l.State != leg.Ringing:
+// roundScopes counts the answered callers who are forwarded and the callers who wait, and apart those for whom no forward rings.
+func (c *call) roundScopes() []Scope {
+	if c.Rounds == "" {
+		return nil
+	}
+	switch l := c.findLeg(func(l *leg.Leg) bool { return limited(l) && !l.Party.Feature && (l.Ours || l.State == leg.Ringing) }); {
+	case l == nil:
 		return nil
 	case l.Calling():
 		return []Scope{c.Rounds}
@@ -82,12 +85,16 @@ func (c *call) roundScopes(l *leg.Leg) []Scope {
 	return []Scope{c.Rounds, quietRounds + c.Rounds}
 }
 
-const quietRounds = "quiet-"
+const (
+	quietRounds = "quiet-"
+	// roundsPerShare allows for callers who hide their numbers, and whose answered forwards last.
+	roundsPerShare = 2
+)
 
 // holdsBack reports whether a caller is not to be answered yet, and refuses one that has waited too long.
 func (r *rounds) holdsBack(s *step, uses map[Scope]int, share int) bool {
 	ringing := uses[s.Rounds] - uses[quietRounds+s.Rounds]
-	if uses[s.Rounds] <= share || ringing < max(r.ringing, 1) {
+	if uses[s.Rounds] <= roundsPerShare*share || ringing < max(r.ringing, 1) {
 		return false
 	}
 	if r.since, r.ringing = cmp.Or(r.since, s.Now), ringing; s.Now.Sub(r.since) >= forwardWait {

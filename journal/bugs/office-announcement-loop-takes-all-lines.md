@@ -8,7 +8,7 @@
 
 **Cause.** internal/call/loop.go, forwards counts only unanswered legs ("in a loop none ever is" answered). The announcement answers each round before it sends the next, so the count never passes 1.
 
-**Fix.** At level 3 the ledger also counts the forwards of callers whom a program has answered, by their two numbers. Past the twelfth of the lines, a further such call stays unanswered while one of those forwards rings. In a loop that forward waits for this very call, which gets 482 after 30 s.
+**Fix.** At level 3 the ledger also counts the forwards of callers whom a program has answered, by their two numbers. Past a sixth of the lines, a further such call stays unanswered while one of those forwards rings. In a loop that forward waits for this very call, which gets 482 after 30 s.
 
 **Rejected.** Counting answered forwards against the old limit is simpler, but would refuse the ninth caller of an office whose carrier shows every caller by one number.
 

@@ -138,7 +138,9 @@ func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
 // closeBill returns when the leg's end left.
 func (b *billing) closeBill(l *leg.Leg) liveness.Moment {
 	bill := l.Life.Bill()
-	if b.Record.Legs[l.Place.Line] = lineOf(l, bill); l.Place.EndsCall {
+	// A phone that picks a call up and never gets its 200 has not been in that call, and so does not end it.
+	neverCame := l.ID != callerLeg && !l.Life.Confirmed() && bill.End.Latest.Equal(bill.Start.At)
+	if b.Record.Legs[l.Place.Line] = lineOf(l, bill); l.Place.EndsCall && !neverCame {
 		left := bill.End.NotBefore(l.Place.Succeeds)
 		if b.Record.Cause == routing.Completed.Cause && left.Latest.Before(b.end().At) { // Its BYE was read after a later one.
 			b.hungUp(l)

@@ -90,3 +90,7 @@ func TestAnswerOutlivesAHolderThatIsDrainedBehindABlockedLink(t *testing.T) {
 func TestByeThatWasFoundAtAThawIsNotDatedByOneDistantCopy(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{"its fourth copy came 1.5 s after the thaw": {91002332}})
 }
+
+func TestPickerThatNeverGetsItsAnswerDoesNotShortenTheCall(t *testing.T) {
+	replaySeeds(t, DrawAnswered, map[string][]uint64{"its connection died as it took a parked call": {310}})
+}

@@ -218,4 +218,8 @@ A model that had made none of these changes read their differences. It reran onl
 | A silent end on a connection that vanishes is billed to its last sign. | Yes, it required the wrong bill. | Stricter, at 200 ms. |
 | `TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault` has a phone that ignores OPTIONS. | It no longer reached its fault. | As strict. The row above has the phone that answers. |
 | `centre-full-server-callback-blocks-queue` fills the server during a wrap-up. | Yes, it assumed who owns the queue's calls. | As strict; the verdict is the same. |
-| `TestARestoreKeepsANamesakesRecordsApart` restores into a cluster that lacks the tenant. | No. | **Weaker**: it dropped the target that has the tenant, in which a tester then found a leak. |
+| `TestARestoreKeepsANamesakesRecordsApart` restores into a cluster that lacks the tenant. | No. | **Weaker**: it dropped the target that has the tenant, in which a tester then found a leak. Such a restore is now refused, which `TestATenantThatWasMadeByHandGetsNothingOfANamesakeFromABackup` covers. |
+| `centre-namesake-hears-former-tenant` goes on if its transfer is refused. | Yes, it never reached its verdict. | As strict. The control still needs the transfer. |
+| `TestDownloadsThatWaitForS3HoldUpNoMessage` uses one member that never answers a fetch. | It depended on real time. | Narrower: it covers the client's connections, and no real keeper. |
+| `TestCopiesAreRepairedAndNoMemberGoesBeforeThat` renames the folder away. | Yes, its removal raced with writes. | As strict |
+| `TestALoopThroughAnAnnouncementLeavesTheLinesFree` wants 16 calls in place of 8. | No. The limit was [doubled on purpose](bugs/centre-second-hidden-caller-taken-for-loop.md). | Still exact, but the guard is **looser**: a loop can take a third of the lines. |

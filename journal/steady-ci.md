@@ -143,6 +143,6 @@ A helper of `TestSyncingTheDatabaseLocksUpNoWriteOrWatcher` also panicked on a c
 So CI fails for a goroutine that has waited three minutes for a lock, and for a panic with no test's frame in its stack. The archive, the members and the ledger's log met neither in a run in which two of them reached the limit of 6 minutes.
 A hang on a channel still passes there. `scripts/slow races` fails for any panic or time-out.
 
-`sip/shaken` joined the race list after ten runs of ten. `sounds/client` and `sounds/keeper` have their tests in `voicemail`, which was on it.
+`sip/shaken` joined the race list after ten runs of ten, and `sounds/client` after 30. `sounds/keeper` has its tests in `voicemail`, which was on it.
 
 **Two scripts that had got new triggers** were run on a build without their fixes. `calls-carriers-retry-gets-481` shows its bug. `calls-refused-codec-mutes-baresip` shows it in its re-INVITE, but no longer in its transfer.

@@ -20,6 +20,8 @@ contents:
   - {src: packaging/hook-aws, dst: /usr/share/doc/stayline/hook-aws}
   - {src: docs/, dst: /usr/share/doc/stayline, type: tree}
   - {src: scenarios/, dst: /usr/share/stayline/scenarios, type: tree}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/stayline/CHANGELOG.md}
+  - {src: README.md, dst: /usr/share/doc/stayline/overview.md}
   - {src: LICENSE, dst: /usr/share/doc/stayline/copyright}
   - {dst: /etc/stayline, type: dir}
 scripts:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/call/calltest"
 	"stayline/internal/call/queue"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
@@ -171,5 +172,22 @@ func TestAPriorityNumberCountsAfterATransfer(t *testing.T) {
 		w.clears(desk)
 		ticket, _ := w.tickets()[0].Holder()
 		expect(w, "the rank", queue.Rank(queue.Ticket(ticket).Place()[:1]), queue.Preferred)
+	})
+}
+
+func TestACallerMayReturnToAFullQueueAfterADeskHasRung(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(func(t *directory.Tenant) {
+			t.Queues = append(t.Queues, directory.Queue{Extension: "600", Agents: []directory.Destination{"101"}, MaxWaiting: 1, Overflow: "560"})
+			t.Groups = append(t.Groups, directory.Group{Extension: "560", Members: []directory.Destination{"102"}, RingSeconds: 5, NoAnswer: "600"})
+		})
+		callers, desk := w.phone("100"), w.phone("102")
+		first := callers.Dial("600")
+		w.hearsMusic(first)
+		second := callers.Dial("600")
+		w.rings(desk)
+		first.HangUp()
+		w.wait(15 * time.Second)
+		expect(w, "the caller", second.State, calltest.Up)
 	})
 }

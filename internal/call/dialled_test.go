@@ -216,3 +216,19 @@ func TestAGroupOfMobilesCountsAsOneRoundOfALoop(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAnnouncementThatLeadsToAnEmergencyNumberHoldsNobodyBack(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(announceThenForward, func(t *directory.Tenant) {
+			t.MaxCalls, t.Menus[0].NoInput = 24, "560"
+			t.Groups = append(t.Groups, directory.Group{Extension: "560", Members: []directory.Destination{"911"}})
+		})
+		from := w.carrier("second")
+		w.carrier("first").OnCall = (*calltest.Call).Ring
+		for range 6 {
+			caller := from.Dial(mainNumber)
+			w.wait(3 * time.Second)
+			expect(w, "a caller with the same number", caller.State, calltest.Up)
+		}
+	})
+}

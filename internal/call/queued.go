@@ -164,7 +164,7 @@ func (s *step) takeStay(other *step, l *leg.Leg) {
 
 // circlesBack reports whether a target is a queue that has just turned the caller away, as have all since.
 func (s *step) circlesBack(target routing.Target) bool {
-	if target.Kind != routing.Queue || s.Script == nil || !s.Script.Program.Caller.TurnedAway() {
+	if target.Kind != routing.Queue || s.Script == nil || !s.Script.Program.Caller.TurnedAway() || s.Now.Sub(s.Hunt.Since) >= time.Second {
 		return false
 	}
 	visits := s.Record.Queues

@@ -13,3 +13,5 @@
 **Test.** `TestAGroupOfMobilesCountsAsOneRoundOfALoop`, and [the script](../../test/repro/centre-second-hidden-caller-taken-for-loop).
 
 **Cost.** A loop can take a third of the lines. Hidden callers still count as one, so once a sixth of the lines are theirs and forwarded outside, a further one waits while a forward rings.
+
+The same tester read that the wait could delay a caller whose announcement leads to an emergency number. Such calls are now not counted (`TestAnAnnouncementThatLeadsToAnEmergencyNumberHoldsNobodyBack`).

@@ -91,6 +91,8 @@ type heldAddress struct {
 	// wantedSince is when a planned move began to wait for a lull.
 	wantedSince time.Time
 	// neededUntil is when the last end that is known to wait has been moved off it in a drain.
+	// busyUntil is a moment after it last had an INVITE that its leaving would cut.
+	busyUntil   time.Time
 	neededUntil time.Time
 }
 

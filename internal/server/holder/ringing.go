@@ -20,6 +20,8 @@ const (
 	// longestWait keeps a drain within its 30 s.
 	longestWait = 20 * time.Second
 	longestRing = 3 * time.Minute
+	// moveOffTime is how long a call that has just been answered may take to send the re-INVITE that moves its end.
+	moveOffTime = time.Second
 	// answerTime is how long an address stays for the answer to the last re-INVITE that moves an end off it.
 	answerTime = 4 * time.Second
 )
@@ -68,8 +70,12 @@ func (m *Mover) Lull(ip netip.Addr) bool {
 	}
 	held := m.addresses.held[ip]
 	held.wantedSince = cmp.Or(held.wantedSince, m.Now())
+	cuts := m.wouldCut(ip)
+	if cuts && m.View.Leaving(ip) {
+		held.busyUntil = m.Now().Add(moveOffTime)
+	}
 	m.addresses.held[ip] = held
-	return (m.Now().Sub(held.wantedSince) > longestWait || !m.wouldCut(ip)) && !m.Now().Before(held.neededUntil)
+	return (m.Now().Sub(held.wantedSince) > longestWait || !cuts && !m.Now().Before(held.busyUntil)) && !m.Now().Before(held.neededUntil)
 }
 
 // wouldCut reports whether a move of the address would cost an open INVITE.

@@ -40,3 +40,16 @@ func TestAMoveThatDropsNoCallWaitsForNone(t *testing.T) {
 		t.Error("it waits")
 	}
 }
+
+func TestAFixedAddressStaysForTheReinviteOfACallThatHasJustBeenAnswered(t *testing.T) {
+	m := newMover()
+	m.View.Addresses[m.ip] = cluster.Address{IP: m.ip, Holder: leaver, Epoch: 1, Fixed: true}
+	for _, open := range []bool{true, false} {
+		if m.NoteInvite("ringing", sip.Flow{Local: netip.AddrPortFrom(m.ip, 5060)}, open); m.Lull(m.ip) {
+			t.Errorf("it leaves at once, with the INVITE open: %t", open)
+		}
+	}
+	if m.loop.Advance(moveOffTime); !m.Lull(m.ip) {
+		t.Error("it stays on")
+	}
+}

@@ -223,3 +223,12 @@ A model that had made none of these changes read their differences. It reran onl
 | `TestDownloadsThatWaitForS3HoldUpNoMessage` uses one member that never answers a fetch. | It depended on real time. | Narrower: it covers the client's connections, and no real keeper. |
 | `TestCopiesAreRepairedAndNoMemberGoesBeforeThat` renames the folder away. | Yes, its removal raced with writes. | As strict |
 | `TestALoopThroughAnAnnouncementLeavesTheLinesFree` wants 16 calls in place of 8. | No. The limit was [doubled on purpose](bugs/centre-second-hidden-caller-taken-for-loop.md). | Still exact, but the guard is **looser**: a loop can take a third of the lines. |
+
+A further model, which had written none of them, read that reader's own changes.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `TestAReadWaitsForNoFollowersDisk` plays again after an election. | Yes, votes wait for disks. | Nearly as strict. Slow followers could cause elections in nine rounds of ten unnoticed. |
+| The judges' rules for drains, cuts, ARP and handshakes, and the runner of open bugs | They were too lenient. | Stricter |
+| The planted panics have their old waits. | They were loose. | Stricter. An exit within 2 s could fail on a host that stalls. |
+| `scripts/races` fails for a deadlock or a panic. | It was too lenient. | Stricter. A panic beneath a test's own frame still passes. |

@@ -177,3 +177,19 @@ func TestARecordingCannotBeStartedAtAnExcludedPhone(t *testing.T) {
 		expect(w, "the refusal", w.give(order.Order{Action: order.StartRecording}), order.NotRecordable)
 	})
 }
+
+func TestAnotherTenantsPhoneCanBePausedWhileItWaits(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(func(t *directory.Tenant) {
+			t.Record, t.Queues = directory.RecordAlways, []directory.Queue{{Extension: "600", Agents: []directory.Destination{"101"}}}
+			t.Numbers = append(t.Numbers, directory.Number{Number: "+13125550600", Destination: "600"})
+		})
+		agent := w.phone("101")
+		caller := w.neighbour("300").Dial("+13125550600")
+		w.hearsMusic(caller)
+		before := string(w.calls()[0].machine.Encode(w.view.Level))
+		w.give(order.Order{Action: order.PauseRecording})
+		expect(w, "a change of the call", string(w.calls()[0].machine.Encode(w.view.Level)) != before, true)
+		expect(w, "the agent's calls", len(agent.Calls), 0)
+	})
+}

@@ -37,9 +37,9 @@ func (j *judge) judgeReinvites() {
 }
 
 // answeredBy reports whether the call was still ringing when the heir took it, which then has nothing to tell its caller.
-// The heir's 200 may reach that before the lab sees the claim.
+// The heir's 200 may reach that before the lab sees the claim, or even the fence.
 func (c *call) answeredBy(heir tenure, fenced trace.Time) bool {
-	return !c.up(fenced) && slices.ContainsFunc(c.records, func(r records.Record) bool {
+	return !c.up(fenced.Add(-historyLag)) && slices.ContainsFunc(c.records, func(r records.Record) bool {
 		return r.AnsweredAt != nil && slices.ContainsFunc(r.Owners, func(o records.Owner) bool { return o.Epoch == heir.epoch && !r.AnsweredAt.Before(o.Since) })
 	})
 }

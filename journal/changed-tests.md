@@ -232,3 +232,6 @@ A further model, which had written none of them, read that reader's own changes.
 | The judges' rules for drains, cuts, ARP and handshakes, and the runner of open bugs | They were too lenient. | Stricter |
 | The planted panics have their old waits. | They were loose. | Stricter. An exit within 2 s could fail on a host that stalls. |
 | `scripts/races` fails for a deadlock or a panic. | It was too lenient. | Stricter. A panic beneath a test's own frame still passes. |
+
+`TestLabSharesAgainstARunningCluster` failed 8 runs of 54 for a missing re-INVITE. In each, the heir had answered a ringing call, and the observer saw the fence 7 to 283 ms after that 200, so the judge took the answer for the old owner's.
+A model that had not written the change agreed that the rule was wrong. It refused a first mend, which allowed 250 ms after any fault, as both too short and too loose. As it proposed, the judge now compares with the time of the fault if that ended the process, and a test has both outcomes.

@@ -23,12 +23,16 @@ func (j *judge) judgeReinvites() {
 			// Without a fault to date it, the owner was last known to work a lease before it was fenced.
 			fenced := j.history.fenced[heir.takenFrom]
 			before, report := fenced.Add(-j.scenario.Lease.Duration()), &FaultReport{}
+			stopped := fenced
 			if f := j.blame(j.history.names[heir.takenFrom], fenced); f != nil {
 				before, report = max(f.At, fenced.Add(-2*time.Second)), f.report
+				if f.plan.Kind == scenario.ProcessKill || f.plan.Kind == scenario.MachineLoss {
+					stopped = before
+				}
 			}
 			report.CallsTakenOver++
 			for _, e := range c.ends {
-				if e.talking(heir.from) && len(e.paths) > 0 && (!e.Caller || !c.answeredBy(heir, fenced)) {
+				if e.talking(heir.from) && len(e.paths) > 0 && (!e.Caller || !c.answeredBy(heir, stopped)) {
 					j.judgeEnd(c, e, heir, before, report)
 				}
 			}
@@ -37,9 +41,9 @@ func (j *judge) judgeReinvites() {
 }
 
 // answeredBy reports whether the call was still ringing when the heir took it, which then has nothing to tell its caller.
-// The heir's 200 may reach that before the lab sees the claim, or even the fence.
-func (c *call) answeredBy(heir tenure, fenced trace.Time) bool {
-	return !c.up(fenced.Add(-historyLag)) && slices.ContainsFunc(c.records, func(r records.Record) bool {
+// The heir's 200 may reach that before the lab sees the claim, or even the fence. Stopped is when the old owner could answer no more.
+func (c *call) answeredBy(heir tenure, stopped trace.Time) bool {
+	return !c.up(stopped) && slices.ContainsFunc(c.records, func(r records.Record) bool {
 		return r.AnsweredAt != nil && slices.ContainsFunc(r.Owners, func(o records.Owner) bool { return o.Epoch == heir.epoch && !r.AnsweredAt.Before(o.Since) })
 	})
 }

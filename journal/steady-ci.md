@@ -146,3 +146,8 @@ A hang on a channel still passes there. `scripts/slow races` fails for any panic
 `sip/shaken` joined the race list after ten runs of ten, and `sounds/client` after 30. `sounds/keeper` has its tests in `voicemail`, which was on it.
 
 **Two scripts that had got new triggers** were run on a build without their fixes. `calls-carriers-retry-gets-481` shows its bug. `calls-refused-codec-mutes-baresip` shows it in its re-INVITE, but no longer in its transfer.
+
+## A hold in the page's phone
+
+`TestTheWebPagesPhonesTalkThroughATakeover` failed once, while twelve or more other clusters shared its cores: the held party never heard music. It then passed 166 runs, about half of them beside such clusters, and **the cause was not found**.
+The test took any text with "on hold" for success, which the page's message for a failed hold has too. So the hold itself may have failed, and the test now tells the two apart.

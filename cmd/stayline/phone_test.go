@@ -152,7 +152,7 @@ func TestTheWebPagesPhonesTalkThroughATakeover(t *testing.T) {
 	}
 	o.await("the call is listed", call(func(c api.Call) bool { before = c; return c.Answered }))
 	ann.click("hold")
-	ann.shows("on hold")
+	ann.shows("is on hold")
 	bob.hears(false)
 	ann.click("resume")
 	ann.shows("Connected")

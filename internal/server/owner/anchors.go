@@ -120,8 +120,17 @@ func (o *Owner) reinstall(c *hosted, needed func(*anchor) bool) {
 	o.tellMuted(c)
 }
 
-// requestAnchor asks again until a holder answers: the first may be dead and not yet known to be.
-func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
+// requestAnchor leaves a leg that asks again to the request that is under way.
+func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation) {
+	if !slices.ContainsFunc(c.allocations, func(a allocation) bool { return a.leg == wanted.Leg }) {
+		o.tickets++
+		o.askHolder(c, wanted, o.tickets, allocationTries)
+	}
+}
+
+// askHolder asks again until a holder answers: the first may be dead and not yet known to be. It may also be slow, so the
+// answer to any of the tries counts.
+func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, tries int) {
 	ip := wanted.Near
 	suits := func(ip netip.Addr) bool { return ip.Is6() == wanted.IPv6 && o.Addresses.Lasting(ip) }
 	if !suits(ip) && o.Addresses.Holds(c.near) {
@@ -130,14 +139,13 @@ func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
 	if !suits(ip) {
 		ip = o.Addresses.Home(wanted.IPv6)
 	}
-	o.tickets++
-	ticket := o.tickets
 	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
-		if _, open := c.takeAllocation(ticket); !open {
+		last, open := c.takeAllocation(ticket)
+		if !open {
 			return
 		}
-		if tries > 1 && o.runs(c) {
-			o.requestAnchor(c, wanted, tries-1)
+		if last.cancel(); tries > 1 && o.runs(c) {
+			o.askHolder(c, wanted, ticket, tries-1)
 		} else {
 			o.feed(c, call.Anchored{Leg: wanted.Leg, Err: errNoAnswer})
 		}

@@ -18,12 +18,12 @@ func (o *Owner) allocate(c *hosted, wanted call.Allocation) {
 		wait = o.onwardTurn()
 	}
 	if wait == 0 {
-		o.requestAnchor(c, wanted, allocationTries)
+		o.requestAnchor(c, wanted)
 		return
 	}
 	o.Loop.After(wait, func() {
 		if o.runs(c) {
-			o.requestAnchor(c, wanted, allocationTries)
+			o.requestAnchor(c, wanted)
 		}
 	})
 }

@@ -68,6 +68,18 @@ func (p tab) hears(tone bool) {
 	}`, tone))
 }
 
+// refuseNextInvites answers in the cluster's place, as that does when an offer comes at a bad time.
+func (p tab) refuseNextInvites(first, second string) {
+	p.do(chromedp.Evaluate(fmt.Sprintf(`{
+		const statuses = [%q, %q], send = WebSocket.prototype.send;
+		WebSocket.prototype.send = function (text) {
+			if (!text.startsWith("INVITE") || statuses.length === 0) return send.call(this, text);
+			const data = text.replace(/.*/, "SIP/2.0 " + statuses.shift());
+			setTimeout(() => this.onmessage({ data }));
+		};
+	}`, first, second), nil))
+}
+
 // newBrowser trusts any certificate, as a person does who has accepted that of `cluster up`.
 func newBrowser(t *testing.T, path string) context.Context {
 	// A browser sends no audio from a machine that has only a loopback interface.
@@ -151,6 +163,7 @@ func TestTheWebPagesPhonesTalkThroughATakeover(t *testing.T) {
 		}
 	}
 	o.await("the call is listed", call(func(c api.Call) bool { before = c; return c.Answered }))
+	ann.refuseNextInvites("491 Request Pending", "500 Server Internal Error")
 	ann.click("hold")
 	ann.shows("is on hold")
 	bob.hears(false)

@@ -4,6 +4,9 @@ import { token } from "./sip.js";
 /** @typedef {import("./sip.js").Message} Message */
 /** @typedef {"idle" | "calling" | "ringing" | "connected" | "holding"} State */
 
+/** A hold or a resume is tried so often while the cluster refuses it for the moment. */
+const mostTries = 4;
+
 /** Call is one dialog and its audio. The cluster needs none of our ICE candidates, so no description waits for them. */
 export class Call {
   connection = new RTCPeerConnection();
@@ -15,6 +18,7 @@ export class Call {
   /** Changes of the connection's descriptions take turns. */
   #turn = Promise.resolve();
   #offering = false;
+  #retry = 0;
 
   /**
    * @param {import("./sip.js").Agent} agent
@@ -68,8 +72,9 @@ export class Call {
   }
 
   /** @param {boolean} holding */
-  hold(holding) {
-    if (this.#offering) return;
+  hold(holding, tries = mostTries) {
+    if (this.#offering || this.state === "idle") return;
+    clearTimeout(this.#retry);
     this.#offering = true;
     this.#inTurn(async () => {
       const [stream] = this.connection.getTransceivers();
@@ -79,7 +84,9 @@ export class Call {
       this.#offering = false;
       if (response.status !== 200) {
         stream.direction = before;
-        this.#become(this.state, `The call was not ${holding ? "put on hold" : "resumed"}: ${response.status} ${response.reason}. Try again.`);
+        const wait = tries > 1 ? this.#retryWait(response) : undefined;
+        if (wait !== undefined) this.#retry = setTimeout(() => this.hold(holding, tries - 1), wait);
+        else this.#become(this.state, `The call was not ${holding ? "put on hold" : "resumed"}: ${response.status} ${response.reason}. Try again.`);
         return this.connection.setLocalDescription({ type: "rollback" });
       }
       this.#acknowledge(response);
@@ -119,6 +126,16 @@ export class Call {
     } else {
       this.#inTurn(() => this.#accept(message));
     }
+  }
+
+  /**
+   * Returns the milliseconds after which to repeat an offer that came at a bad time (RFC 3261 §14).
+   * @param {Message} refusal
+   */
+  #retryWait(refusal) {
+    if (refusal.status === 491) return (this.#invite ? 0 : 2100) + 1900 * Math.random();
+    if (refusal.status === 500) return 1000 * (parseInt(refusal.header("Retry-After")) || 1);
+    return undefined;
   }
 
   /** @param {() => Promise<void>} change */

@@ -190,6 +190,9 @@ func parseStream(session, stream *section) (Description, error) {
 			return Description{}, nil
 		}
 		d.Profile, d.Crypto, d.RTCPPort = stream.media[2], Crypto{Suite: DTLS}, 0
+		if i := slices.IndexFunc(d.Codecs, Codec.redundant); i >= 0 {
+			d.WebRTC.Redundant = d.Codecs[i].Type
+		}
 		d.Codecs = slices.DeleteFunc(d.Codecs, Codec.redundant)
 		d.Codecs = d.Codecs.Shared(d.Codecs)
 		return d, nil
@@ -240,7 +243,8 @@ func parseCodecs(formats []string, attributes []attribute) (Codecs, error) {
 		if !strings.EqualFold(name, usualNames[codec.Type]) {
 			codec.Name = strings.Clone(name)
 		}
-		if named := name != "" || codec.Type <= lastStatic && codec.Format() != ""; named && len(codecs) < maxCodecs {
+		fits := len(codecs) < maxCodecs || codec.Type == PCMU.Type || codec.Type == PCMA.Type // An emergency service may have no other.
+		if named := name != "" || codec.Type <= lastStatic && codec.Format() != ""; named && fits {
 			codecs = append(codecs, codec)
 		}
 	}

@@ -34,6 +34,8 @@ type WebRTC struct {
 	// Fragment, in an end's description, is its ICE username. Restarts, in ours, counts the offers that have changed that.
 	Fragment string `cbor:"5,keyasint,omitempty"`
 	Restarts uint32 `cbor:"6,keyasint,omitempty"`
+	// Redundant, in an end's description, is the payload number of its redundant audio, which is left out of its codecs.
+	Redundant uint8 `cbor:"7,keyasint,omitempty" level:"3"`
 }
 
 // ForBrowser returns the frame of a first offer to a browser.
@@ -136,6 +138,14 @@ func (list Codecs) ForWebRTC() Codecs {
 		return list
 	}
 	return fit
+}
+
+// Bound returns every codec to which an end's description gives a number.
+func (d *Description) Bound() Codecs {
+	if d.WebRTC == nil || d.WebRTC.Redundant == 0 {
+		return d.Codecs
+	}
+	return append(slices.Clip(d.Codecs), Codec{Type: d.WebRTC.Redundant, Name: "red/48000/2"})
 }
 
 // ClearOf gives a free number to each of the codecs whose own stands for another codec in bound.

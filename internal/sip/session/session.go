@@ -202,7 +202,7 @@ func (s *Session) Reoffer(at Site, wanted sdp.Codecs) sdp.Description {
 	}
 	if s.Local.WebRTC != nil {
 		// Chromium's session fails for good at an offer that rebinds a number of its last description. The next offer may.
-		codecs = codecs.ClearOf(s.Remote.Codecs)
+		codecs = codecs.ClearOf(s.Remote.Bound())
 	}
 	return s.Describe(at, s.Local, codecs, s.Local.Ptime)
 }

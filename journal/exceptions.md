@@ -68,7 +68,7 @@ A second reading compared the manual of ca0c8924 with the specification, under a
 | N3 | The time to move an address comes on top of the 5 s. | **Unavoidable.** No server can shorten the network's time. |
 | N4 | Every promise assumes spare processor time. | **Open.** A starved cluster should refuse new calls and [never lose one](bugs/starved-cluster-loses-calls.md). |
 | N5 | A phone whose connection is not adopted learns of a hang-up late, and one that ignores ICMP is unheard for a while after an outage. | The first is **unavoidable**, since only the phone can connect. The second is [a bug](bugs/phone-unheard-after-outage.md). |
-| N6 | A stock JsSIP page hangs up when its hold crosses a takeover. A transfer fails in an outage of 32 s. | The first is [**open**](bugs/stock-jssip-loses-crossed-hold.md). The second is [a choice between two errors](bugs/late-transfer-of-a-lenient-phone.md). |
+| N6 | A stock JsSIP page hangs up when its hold crosses a takeover. A transfer fails in an outage of 32 s. | The first is [fixed](bugs/stock-jssip-loses-crossed-hold.md). The second is [a choice between two errors](bugs/late-transfer-of-a-lenient-phone.md). |
 | N7 | Two restarted members of three wait for the third. | **Unavoidable while P10 stands**, as above. |
 | N8 | Some hung or cut-off servers are not replaced, and trials silence calls. | **Open**, as above. |
 | N9 | A drain may exceed 200 ms with no idle core, towards a server that was just cut off, or behind a write with `fixed`. A stop gives up after 30 s. | The second is a fault of its own. The limit on a stop is a choice, so that a machine can shut down. The rest is **open**. |

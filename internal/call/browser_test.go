@@ -2,9 +2,12 @@ package call_test
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"testing"
 	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
@@ -113,6 +116,27 @@ func TestABrowserWhoseHandshakesFailIsClearedUnlessItCallsForHelp(t *testing.T) 
 			expect(w, "the call", a.State, want)
 		})
 	}
+}
+
+func TestABrowserWhoseOfferWasCrossedIsAskedForAnotherBeforeItsAnswer(t *testing.T) {
+	scripted(t, func(w *world) {
+		page := w.browser("100")
+		a, b := w.connect(page, "101", w.phone("101"))
+		var offered []bool
+		page.OnRequest = func(req *sipgo.Request) (int, string) {
+			if req.IsInvite() && !a.Held {
+				if offered = append(offered, len(req.Body()) > 0); len(offered) == 1 {
+					a.Hold(true)
+				}
+			}
+			return 0, ""
+		}
+		w.crash(gap)
+		w.await("the hold", func() bool { return a.Held })
+		expect(w, "which re-INVITEs had offers", fmt.Sprint(offered), "[true false]")
+		w.holds(a, b)
+		w.await("the takeover's re-INVITE", func() bool { return a.Reinvites == 1 })
+	})
 }
 
 func TestWebRTCIsRefusedBeforeLevelTwo(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/inet"
+	"stayline/internal/base/panics"
 	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
@@ -51,6 +52,8 @@ type dialler struct {
 	rang bool
 	// hasRefusal says that a callee has refused, which the caller is to learn if nobody else answers.
 	hasRefusal bool
+	// doubtsCaller says that nobody else is rung while the caller is asked whether it still waits.
+	doubtsCaller bool
 }
 
 func (s *step) startHunt(waiting *leg.Leg, target routing.Target, hops int, diversions []string) {
@@ -66,7 +69,7 @@ func (d *dialler) settle(s *step) {
 	}
 	d.keepVigil(s)
 	d.wake(s)
-	for s.Hunt != nil { // A transfer that fails, or a script, may start another.
+	for rounds := panics.Rounds(0); s.Hunt != nil; rounds.Next() { // A transfer that fails, or a script, may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
 		if !over {
 			if branch, found := s.Hunt.Scripted(huntLegs{s}); found && s.Hunt.answerBy(s, branch) {
@@ -216,6 +219,9 @@ func (d *dialler) prepareInvites(s *step) {
 	}
 	d.askSignatures(s)
 	waiting := s.leg(d.For)
+	if d.doubtsCaller = d.doubtsCaller && waiting.AskedIfWaiting() && !s.outlastsOutages(); d.doubtsCaller {
+		return
+	}
 	unready := func(l *leg.Leg) bool { return l.State == leg.Preparing && !l.Audio.Anchor.IsValid() }
 	if !waiting.Audio.Anchor.IsValid() || waiting.Life.Missing() || d.Gathering() && (d.Looking() || s.findLeg(unready) != nil) {
 		return
@@ -275,8 +281,7 @@ func (d *dialler) isPoorHost(s *step, l *leg.Leg) bool {
 
 // bearsWith gives a silent leg another moment, and reports true, if the caller would gain nothing were it given up now.
 func (d *dialler) bearsWith(s *step, l *leg.Leg) bool {
-	rings := func(other *leg.Leg) bool { return other.Calling() && other.Out != nil && other.Out.Proceeding }
-	if d.branchOf(l).Target.Emergency || d.isPoorHost(s, l) || d.HasSequel(s.Directory, l.Place.Branch) || d.hasRefusal && s.findLeg(rings) == nil {
+	if d.branchOf(l).Target.Emergency || d.isPoorHost(s, l) || d.HasSequel(s.Directory, l.Place.Branch) || d.hasRefusal && s.findLeg(isProceeding) == nil {
 		return false
 	}
 	l.Out.GiveUp = s.Now.Add(askAgain)

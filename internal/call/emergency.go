@@ -37,6 +37,9 @@ func (c *call) exemptFromCounts(l *leg.Leg) bool {
 // exemptFromClearing reports whether the call goes on past its longest length, and rings on for a caller who does not respond.
 func (c *call) exemptFromClearing() bool { return c.seeksHelp() }
 
+// outlastsOutages reports whether the call rings on after an outage of any length, although its caller may have given up.
+func (c *call) outlastsOutages() bool { return c.seeksHelp() || c.triesService() }
+
 // exemptFromLoops reports whether a branch is dialled although the call seems to come back through a carrier, or has had all its legs.
 func exemptFromLoops(b *hunt.Branch) bool { return b.Target.Emergency }
 

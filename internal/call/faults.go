@@ -93,6 +93,8 @@ func (s faults) adopted(e Adopted) {
 	}
 	if !ringsOn {
 		s.end(routing.ServerLost, s.Now)
+	} else if !e.Planned && o.To.Sub(o.From) > callerWaits {
+		s.askWhoWaits()
 	}
 	transfers(s).askJoin()
 }
@@ -100,10 +102,34 @@ func (s faults) adopted(e Adopted) {
 // mayRingOn reports whether an heir can go on with a call that is not answered. Below level 2 the owner may have been of a
 // build that saved too little of it.
 func (s faults) mayRingOn(loss Outage) bool {
-	return s.View.Level >= level.Two && loss.To.Sub(loss.From) <= callerWaits && (!s.mayBeRefused(loss) || s.findLeg(isInvited) != nil)
+	return s.View.Level >= level.Two && (loss.To.Sub(loss.From) <= callerWaits || s.mayOutlast(isInvited)) &&
+		(!s.mayBeRefused(loss) || s.findLeg(isInvited) != nil)
 }
 
-func isInvited(l *leg.Leg) bool { return l.Calling() && l.Out != nil }
+func isInvited(l *leg.Leg) bool    { return l.Calling() && l.Out != nil }
+func isProceeding(l *leg.Leg) bool { return isInvited(l) && l.Out.Proceeding }
+
+// mayOutlast reports whether an unanswered call can go on after an outage in which its ends' transactions may have run out.
+func (s faults) mayOutlast(rings func(*leg.Leg) bool) bool {
+	return s.outlastsOutages() || s.View.Level >= level.Two && s.findLeg(rings) != nil && s.findLeg(awaitsAnswer) != nil
+}
+
+func awaitsAnswer(l *leg.Leg) bool { return l.In.Unanswered() }
+
+// askWhoWaits follows such an outage. A CANCEL or a refusal may have been given up in it, and nobody must ring anew for that.
+func (s faults) askWhoWaits() {
+	if s.answered() || s.Hunt == nil || s.outlastsOutages() {
+		return
+	}
+	s.Hunt.Progress, s.Hunt.doubtsCaller = cmp.Or(s.Hunt.Progress, sipgo.StatusRinging), true // The question needs an early dialog.
+	for _, l := range s.Legs {
+		if awaitsAnswer(l) {
+			l.In.Connection = leg.Severed
+		} else if isInvited(l) {
+			l.Out.AskOnly = true
+		}
+	}
+}
 
 // noteBegun relies on an owner's giving no more steps to a call that it has refused. For an heir, any response but 420 to
 // its question shows that a callee has the INVITE.
@@ -179,8 +205,10 @@ func (s faults) resumed(e Resumed) {
 		}
 	}
 	forgotten := s.Now.Sub(e.Since) > callerWaits
-	if forgotten && !s.answered() {
+	if forgotten && !s.answered() && !s.mayOutlast(isProceeding) {
 		s.end(routing.ServerLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
+	} else if forgotten {
+		s.askWhoWaits()
 	}
 	transfers(s).askJoin()
 	for _, l := range s.Legs {

@@ -60,6 +60,8 @@ type world struct {
 	delayed func(data []byte) bool
 	// garble changes or, by returning nothing, loses the ends' messages.
 	garble func(data []byte) []byte
+	// portless refuses every anchor.
+	portless bool
 	// searchLost leaves every search for a ringing call unanswered.
 	searchLost bool
 	// unreported loses the anchors' reports.
@@ -461,6 +463,10 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 		later(resolved)
 	}
 	for _, allocation := range effects.Allocate {
+		if w.portless {
+			later(call.Anchored{Leg: allocation.Leg, Err: media.ErrFull})
+			continue
+		}
 		if w.port += 2; !w.view.Reachable(allocation.Near) || w.view.Leaving(allocation.Near) {
 			allocation.Near = w.home.Addr()
 		}

@@ -11,4 +11,4 @@
 **Test.** `TestInnerGroupGoesOnWhenItsEmergencyServiceFailsLate` and `TestGroupGoesOnToASecondServiceBesideOneThatNeverAnswers`.
 
 **Cost.** Two services may ring for one call. The second is called only once the first has failed or rung for 45 s, however short the ring time is.
-A `no_answer` that repeats the member's number rings that service twice. One that reaches a service only through a forward or a group still waits until the first has failed, and the caller stays in the first one's queue.
+A `no_answer` that repeats the member's number rings that service twice. One that reaches a service only through a forward or a group was [fixed later](calls-emergency-call-meets-limits.md).

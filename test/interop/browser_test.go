@@ -198,13 +198,16 @@ func TestBrowserWhoseHoldCrossesTheHeirsReinvite(t *testing.T) {
 	withEachBrowser(t, config.ModeARP, func(s *site, m *model) {
 		ann, bob := s.newPhone(m, setup{server: 0}), s.newPhone(baresip, setup{server: 1})
 		ann.call(bob)
-		ann.say("cross")
-		ann.expect("> cross")
-		s.strikeHolder(ann, lose)
-		ann.expect("call is held")
-		bob.hearsMusic()
-		ann.say("resume")
-		ann.talksWith(bob)
+		for _, how := range []string{"sent", "begun", "sent guarded"} {
+			s.settled()
+			ann.say("cross %s", how)
+			ann.expect("> cross")
+			s.strikeHolder(ann, lose)
+			ann.expect("call is held")
+			bob.hearsMusic()
+			ann.say("resume")
+			ann.talksWith(bob)
+		}
 		ann.hangUpOn(bob)
 		s.recorded(1)
 	})

@@ -140,7 +140,10 @@ func (c *Call) check(req *sipgo.Request) {
 }
 
 func (c *Call) reinvited(s *server) {
-	offer := c.read(s.request)
+	var offer Session
+	if !c.offering || c.Server.Fingerprint == "" || len(s.request.Body()) > 0 { // Only a browser whose offer is pending may be sent none.
+		offer = c.read(s.request)
+	}
 	switch {
 	case c.offering:
 		c.e.respond(s, 491, "", "", "", nil)

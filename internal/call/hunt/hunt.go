@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/panics"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -296,7 +297,8 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	path, target := t.Path(parent), target.At(w.Now)
 	member := parent != root && path[0].Target.Kind == routing.Group && reason == ""
 	grouped := member || parent != root && path[0].Grouped
-	if len(path) >= maxDepth || grouped && !t.hasRoom(w, target) || slices.ContainsFunc(path, func(b *Branch) bool { return b.Target.Same(target) }) {
+	full := len(path) >= maxDepth || grouped && len(t.Branches) >= maxBranches
+	if full && !t.isNewWayToHelp(w, target) || slices.ContainsFunc(path, func(b *Branch) bool { return b.Target.Same(target) }) {
 		t.Branches[parent].Fail(routing.Loop, true)
 		return
 	}
@@ -324,16 +326,17 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	t.Branches, t.gather = append(t.Branches, b), w.Now.Add(gatherTime)
 }
 
-// hasRoom is true past maxBranches for the way to an emergency service. Each step of that gets one branch.
-func (t *Tree) hasRoom(w World, target routing.Target) bool {
-	return len(t.Branches) < maxBranches ||
-		routing.IsEmergency(w.Directory, target, w.Now) && !slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Target.Same(target) })
+// isNewWayToHelp exempts the way to an emergency service from maxDepth and maxBranches. Each step of it gets one branch.
+func (t *Tree) isNewWayToHelp(w World, target routing.Target) bool {
+	return routing.IsEmergency(w.Directory, target, w.Now) && !slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Target.Same(target) })
 }
 
 // Advance moves every branch as far as it can go. Once nobody is left to try, it returns why.
 func (t *Tree) Advance(w World) (failure routing.Failure, over bool) {
+	var rounds panics.Rounds
 	for i := 0; i < len(t.Branches) && !t.Branches[0].Closed; i++ {
 		if t.advance(w, i) {
+			rounds.Next()
 			i = -1 // Its parent may be able to move now.
 		}
 	}
@@ -396,7 +399,7 @@ func (t *Tree) advance(w World, i int) bool {
 	failure := cmp.Or(b.Failure, routing.Unreachable)
 	if to, reason := routing.Fallback(w.Directory, b.Target, failure); to != "" && !b.Grouped && !b.FellBack {
 		next := routing.Follow(w.Directory, b.Target.Tenant, to)
-		if !next.Emergency && t.ringsBelow(w, i) { // Voicemail would take the caller out of an emergency service's queue.
+		if t.ringsBelow(w, i) && !routing.IsEmergency(w.Directory, next, w.Now) { // Voicemail would take the caller out of an emergency service's queue.
 			return false
 		}
 		t.Divert(w, i, next, reason)

@@ -16,6 +16,9 @@ import (
 // askAgain is when an allocation without an answer is taken for lost.
 const askAgain = time.Second
 
+// portPatience is how long each end of a new emergency call goes on asking for an anchor that is refused.
+const portPatience = 4 * time.Second
+
 // Audio is the end's anchor, and what that has reported.
 type Audio struct {
 	Anchor netip.AddrPort `cbor:"1,keyasint,omitzero"`
@@ -46,6 +49,7 @@ type Audio struct {
 	Former     former     `cbor:"120,keyasint,omitzero" level:"2"`
 
 	allocateAt time.Time // When to ask for an anchor again.
+	refusedAt  time.Time // When one was first refused.
 }
 
 // Uses reports whether the anchor is one of the end's.
@@ -158,13 +162,18 @@ func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 	case err == nil:
 		a.Anchor, a.allocateAt = anchor, time.Time{}
 		s.Note(Learnt)
-	case s.State == Up || s.Call.Status().Answered && s.reserve() < ForSmallGroups:
+	case s.State == Up || s.Call.Status().Answered && s.reserve() < ForSmallGroups, s.reserve() == NoReserve && a.bearsRefusal(s.Now):
 		a.allocateAt = s.Now.Add(askAgain / 10)
 	case s.Ours:
 		s.Call.Failed(s.Leg, routing.Unavailable, false)
 	default:
 		s.Call.End(routing.Unavailable, s.Now)
 	}
+}
+
+func (a *Audio) bearsRefusal(now time.Time) bool {
+	a.refusedAt = cmp.Or(a.refusedAt, now)
+	return now.Sub(a.refusedAt) < portPatience
 }
 
 func (a *Audio) needsOnward(s Side) bool {

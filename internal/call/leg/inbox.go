@@ -93,8 +93,12 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 	if res.IsProvisional() {
 		s.Life.Rang(s.arrival(e))
 	}
-	if res.IsSuccess() && s.Calling() && s.Now.Sub(e.At) >= txn.Timeout {
-		s.Call.Failed(s.Leg, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
+	if res.IsSuccess() && s.Calling() && e.givenUp(s.Now) { // It was kept through an outage, and the callee has given up its ACK.
+		if s.Place.Emergency {
+			s.Call.Redial(s.Leg)
+		} else {
+			s.Call.Failed(s.Leg, routing.NoAnswer, false)
+		}
 	}
 	// On a connection it may have waited through the whole outage, with a BYE behind it.
 	s.answeredBy, s.answerOverdue = e.Flow, e.Flow.Transport.Reliable() && txn.Due(e.After.From, s.Now.Add(-txn.Timeout))

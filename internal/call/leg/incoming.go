@@ -43,7 +43,8 @@ const (
 	AwaitingPrack
 )
 
-// Connection says whether the caller's connection failed while the call rang, which makes many phones give the INVITE up.
+// Connection says whether the caller may have given its INVITE up unheard: its connection failed while the call rang, or an
+// outage outlasted any CANCEL.
 type Connection uint8
 
 // An OPTIONS in the early dialog finds out.
@@ -93,6 +94,11 @@ func (in *Incoming) first() bool { return in != nil && in.Kind == Initial }
 
 // Unanswered reports whether it is a first INVITE that has no final response.
 func (in *Incoming) Unanswered() bool { return in.first() && !in.Final() }
+
+// AskedIfWaiting reports whether the leg is a caller's that has yet to say whether it has given up.
+func (l *Leg) AskedIfWaiting() bool {
+	return l.In.Unanswered() && (l.In.Connection == Severed || l.In.Connection == SeveredAndAsked && len(l.Queue) > 0)
+}
 
 func (in *Incoming) deadline() time.Time {
 	if in == nil {
@@ -159,8 +165,9 @@ func (in *Incoming) settle(s Side) {
 	case in.first():
 		in.settleFirst(s)
 	case s.Out == nil:
-		in.crossed = time.Time{}
-		in.settleReinvite(s)
+		if in.crossed = (time.Time{}); !s.offers().revive(in) {
+			in.settleReinvite(s)
+		}
 	}
 	if in.Connection == Severed && s.State == Ringing && in.Status > sipgo.StatusTrying {
 		in.Connection = SeveredAndAsked
@@ -362,6 +369,10 @@ func (in *Incoming) tick(s Side) {
 // timedOut is for a response that was never acknowledged. RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows
 // has evidently had the 200, and an ACK that is in doubt may have been sent by one that has given another sign of that.
 func (in *Incoming) timedOut(s Side) {
+	if !in.Final() && s.Call.Status().Emergency && !s.far().Answered {
+		in.AwaitAck(s.Now)
+		return
+	}
 	if !in.Final() {
 		s.Call.End(routing.Failure{Status: sipgo.StatusGatewayTimeout, Cause: routing.Vanished.Cause}, s.Now)
 		return

@@ -87,6 +87,7 @@ type Leg struct {
 	probeAt     time.Time       // When the end is next asked whether it is there.
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
+	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.
 	challenges  auth.Challenges // The last that its carrier made.
 }
 

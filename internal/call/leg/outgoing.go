@@ -228,7 +228,7 @@ func (o *Outgoing) forget(l *Leg) {
 		return
 	}
 	l.Ack.addUnseen(o.Seq)
-	l.Out = nil
+	l.Out, l.crossed = nil, true
 }
 
 // response takes any response to any INVITE of ours, even to an earlier owner's.

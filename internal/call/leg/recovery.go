@@ -23,7 +23,7 @@ const (
 	ackGrace = 250 * time.Millisecond
 	// yieldTime is how long a carrier's end that still has audio leaves the carrier's turns to those that have none.
 	yieldTime = time.Second
-	// backlogTime lets what a browser sent during an outage arrive. JsSIP hangs up if our re-INVITE crosses its own.
+	// backlogTime lets what a browser sent during an outage arrive, so that our re-INVITE seldom crosses its own.
 	backlogTime = time.Second
 )
 
@@ -197,7 +197,7 @@ func (s Recovery) loseAddress() {
 	}
 	s.Life.Reroute()
 	s.Route().leaveAddress()
-	if s.State == Ringing && !s.Ours && (!planned || s.Path.Lost()) {
+	if s.State == Ringing && !s.Ours && (!planned && !s.Call.Status().Emergency || s.Path.Lost()) {
 		s.Call.End(routing.ServerLost, s.Now) // Its CANCEL could no longer reach us.
 	}
 	s.Path.StaleContact = s.State == Up

@@ -96,6 +96,11 @@ func (s offers) settle() {
 
 // answered takes the final response to our re-INVITE.
 func (s offers) answered(out *Outgoing, res *sipgo.Response) {
+	if !out.Offer.Known() {
+		s.revived(out, res)
+		return
+	}
+	s.crossed = res.StatusCode == sipgo.StatusRequestPending || s.In != nil && !s.In.Final()
 	if res.IsSuccess() {
 		s.accepted(out, res)
 		return
@@ -172,11 +177,13 @@ func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 	s.checkCodecs()
 }
 
-// refused leaves the session as it was (RFC 3261 §14.1), which ends the call only if that has no audio.
+// refused leaves the session as it was (RFC 3261 §14.1), which ends the call only if that has no audio and is no emergency.
 func (s offers) refused() {
 	s.Ack.Overdue = false
 	if s.outdated() {
-		if s.want(time.Second); s.Reinvite.Refusals >= 3 {
+		if s.want(time.Second); s.Reinvite.Refusals >= 3 && s.Call.Status().Emergency {
+			s.want(txn.T2)
+		} else if s.Reinvite.Refusals >= 3 {
 			s.Call.Departed(s.Leg, routing.AudioLost, s.Now)
 		}
 		return

@@ -48,7 +48,7 @@ func TestDial(t *testing.T) {
 		{"us", "+442079460100", Phone, "uk 100"},
 		{"uk", "02079460999", Trunks, "uk +442079460999"},
 		{"us", "3125550101", Trunks, "us +13125550101"},
-		{"us", "3125550102", Refusal, "loop"},
+		{"us", "3125550102", Forward, "us +13125550102"}, // The hunt finds its loop.
 		{"uk", "0014155550123", Refusal, "barred"},
 		{"uk", "09098790000", Refusal, "barred"},
 		{"us", "8765550123", Refusal, "barred"},

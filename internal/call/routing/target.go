@@ -100,7 +100,7 @@ func TakesOffers(dir directory.Directory, tenant string, agent directory.Destina
 	if target.Failure != (Failure{}) || target.IsScripted() {
 		return false
 	}
-	if target.Tenant == tenant {
+	if target.Tenant == tenant && target.Kind != Group {
 		return !target.Emergency && target.Kind != Forward
 	}
 	return !MayReachEmergency(dir, Target{Kind: Group, Tenant: tenant, Members: []directory.Destination{agent}})
@@ -165,7 +165,7 @@ func (r router) number(number string) (tenant string, target Target, ours bool) 
 		target = Refuse(Loop)
 	default:
 		target = router{r.dir, r.redirects - 1}.follow(tenant, to)
-		if target.Number != "" && target.Failure != Loop { // It leads to another of our numbers, which may be another tenant's.
+		if target.Number != "" { // It leads to another of our numbers, which may be another tenant's.
 			target = Target{Kind: Forward, Tenant: tenant, Name: number, Members: []directory.Destination{to}}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/panics"
 	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
@@ -168,7 +169,7 @@ func (s *Script) Direct(spec *media.Spec) {
 
 // Advance goes as far as the verbs can.
 func (s *Script) Advance(w World, p Program) Effects {
-	for {
+	for rounds := panics.Rounds(0); ; rounds.Next() {
 		if len(s.Verbs) == 0 {
 			s.Serial++
 			w.serial, w.Held = s.Serial, slices.Clone(s.Holds)

@@ -1,0 +1,53 @@
+package call_test
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/call/calltest"
+)
+
+func TestACallRingsOnThroughALongOutage(t *testing.T) {
+	throughEachOutage(t, func(w *world, stop func(time.Duration)) {
+		a := w.phone("100").Dial("101")
+		b := w.rings(w.phone("101"))
+		w.wait(time.Second)
+		stop(40 * time.Second)
+		w.wait(45 * time.Second)
+		b.Answer()
+		w.talks(a, b)
+	})
+}
+
+func TestACallIsForwardedAfterALongOutageOnlyIfItsCallerStillWaits(t *testing.T) {
+	for _, waits := range []bool{true, false} {
+		throughEachOutage(t, func(w *world, stop func(time.Duration)) {
+			first, next := w.phone("101"), w.phone("102")
+			a := w.phone("100").Dial("201")
+			b := w.rings(first)
+			w.wait(time.Second)
+			stop(40 * time.Second)
+			if !waits {
+				a.State = calltest.Down // Its CANCEL has timed out.
+			}
+			w.wait(46 * time.Second)
+			expect(w, "the first member's call", b.State, calltest.Down)
+			expect(w, "that the next member rang", len(next.Calls) > 0, waits)
+		})
+	}
+}
+
+// The callee's answer is in our ACK, which cannot leave in an outage.
+func TestACalleeWhoseAnswerAnOutageHoldsUpHasItSoonAfterwards(t *testing.T) {
+	throughEachOutage(t, func(w *world, stop func(time.Duration)) {
+		a := w.phone("100").DialWith("101", "")
+		b := w.rings(w.phone("101"))
+		b.Answer()
+		w.await("the caller's 200", func() bool { return a.State == calltest.Up })
+		stop(14 * time.Second)
+		w.wait(14*time.Second - latency)
+		expect(w, "that the callee has an answer", b.Server.Anchor.IsValid(), false)
+		w.wait(5 * time.Second)
+		expect(w, "that they talk", w.hears(a, b) && w.hears(b, a), true)
+	})
+}

@@ -200,5 +200,6 @@ Each of these was made by a model that had not written what it checked.
 
 - [exceptions](exceptions.md): Each exception that can lose a call, a record or privacy, and whether it can be avoided.
 - [reach-of-phones](reach-of-phones.md): What can still make a registered phone unreachable.
+- [emergency-limits](emergency-limits.md): The limits that an emergency call can meet, and the test of each.
 - Where the documentation promises less than the specification, and why: [takeovers](narrowed-promises-takeover.md), [calls](narrowed-promises-calls.md), [phones](narrowed-promises-phones.md), [bills](narrowed-promises-bills.md) and [the store](narrowed-promises-store.md).
 - Suspected bugs, and what came of each: [takeovers](leads-takeover.md), [sites](leads-sites.md), [calls](leads-calls.md), [audio](leads-audio.md), [phones](leads-phones.md), [voicemail](leads-voicemail.md), [bills](leads-bills.md) and [the store](leads-store.md).

@@ -47,13 +47,15 @@ func (j *judge) audit() {
 			}
 		case answered && (len(own) == 0 || own[0].AnsweredAt == nil):
 			w.fail("the answered call of %v has no record, or one that says unanswered", e)
-		case !e.Caller && len(legs) == 0:
-			w.fail("%v was called, and is in no record", e)
+		case (answered || !e.Caller) && len(legs) == 0:
+			w.fail("%v was called or answered, and is in no record", e)
 		}
 	}
 	for _, record := range j.records {
 		j.checkBills(record)
+		j.checkLegs(record)
 	}
+	j.checkReached()
 }
 
 // checkBills holds a record's lengths against its ends' own times. There are three rules:
@@ -355,7 +357,11 @@ func (j *judge) mutedUnasked(e *end) bool {
 func (j *judge) knownLeaving(e *end, record records.Record) span {
 	left := j.leaving(e, record)
 	if !j.wentUnseen(e) {
-		return span{j.knownUntil(e, left.from), left.to}
+		known := j.knownUntil(e, left.from)
+		if j.passesForUnseen(e) {
+			known = min(known, max(j.lastProof(e), known-probedWithin))
+		}
+		return span{known, left.to}
 	}
 	known := span{min(left.from, max(j.lastProof(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
 	if j.readLater(e) {
@@ -364,32 +370,16 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 	if j.world.plan.Rough || e.party.stream != nil { // A slow response shows only that the end was there when it was asked.
 		known.from -= copyGap
 	}
-	for _, b := range j.world.faults.blows {
-		if trouble, found := j.troubleAt(e, b.from); found && b.to > left.from && b.from < left.to+probedWithin && (j.losesBye(e, trouble) || j.clearsIn(record, b.span)) {
-			known.to = max(known.to, left.to, b.from) // The cluster gets the same from one that hung up in that.
-		}
-	}
-	if e.party.stream != nil && !j.world.plan.Moving { // A planned move then costs it its connection too.
-		for _, at := range j.world.moves[e.party.server.Addr()] {
-			if at < left.to+probedWithin {
-				known.to = max(known.to, at)
-			}
-		}
-	}
 	return known
 }
 
-// clearsIn reports whether an end of the call left so close to a fault that the answer to our BYE may have been lost.
-func (j *judge) clearsIn(record records.Record, fault span) bool {
-	return slices.ContainsFunc(record.Legs, func(leg records.Leg) bool {
-		e := j.endOf(leg)
-		return e != nil && e.sentBye() && (e.left()-fault.from).Abs() < billingError
-	})
-}
-
-// losesBye reports whether a BYE that the end sent in the trouble might never have come.
-func (j *judge) losesBye(e *end, trouble span) bool {
-	return e.party.stream != nil || j.world.plan.Fixed || trouble.to-trouble.from > txn.Timeout-2*copyGap
+// passesForUnseen reports whether the cluster has the same of an end as of one that went unseen: it was silent, could not be
+// asked each second, and a fault took the BYE or the response with which it left.
+func (j *judge) passesForUnseen(e *end) bool {
+	trouble, found := j.troubleAt(e, e.left()+j.timeToSave(e, e.left()))
+	pulsed := e.party != e.party.stage.carrier && !e.party.Quirks.IgnoresOptions && (e.party.stream != nil || j.world.plan.Fixed)
+	kept := func(r reading) bool { return !r.by.stoppedBy(min(trouble.to, j.world.now-listenEvery)) }
+	return found && (e.holding || e.muted) && !pulsed && !slices.ContainsFunc(j.readings[readingKey{e.DialogID(), "BYE"}], kept)
 }
 
 // knownUntil returns the time up to which the cluster can know that an end was in its call, which it left at the given time.

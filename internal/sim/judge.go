@@ -27,6 +27,7 @@ type judge struct {
 	world *world
 	quiet map[ident.Incarnation]bool
 	ownership
+	reached reached
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
 	dialogs  map[string]*dialog
 	byes     map[string]bye  // By Call-ID, the last copy to reach a server.

@@ -179,7 +179,7 @@ func (s *stage) hears(listener, speaker *end) bool {
 	}
 	source := speaker.Stream.Local()
 	heardAt := s.world.destination(source, speaker.anchor)
-	if heardAt.IsValid() && heardAt.Addr().As4()[3]/10 != source.Addr().As4()[3]/10 {
+	if heardAt.IsValid() && s.world.judge.reached.stage == nil && heardAt.Addr().As4()[3]/10 != source.Addr().As4()[3]/10 {
 		s.world.fail("the audio of %v reaches another tenant at %v", speaker, heardAt)
 	}
 	return heardAt == listener.Stream.Local()

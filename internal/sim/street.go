@@ -198,7 +198,7 @@ func (s *street) prepare(yield func(struct{}) bool) {
 	w.note("the calls begin")
 	w.faults.begin(w)
 	for i, st := range s.stages {
-		for _, kind := range []map[string]func(*stage){stories, orderedStories, officeStories, silentStories, queueStories, roomStories, mobileStories, answeredStories} {
+		for _, kind := range []map[string]func(*stage){stories, orderedStories, officeStories, silentStories, queueStories, roomStories, mobileStories, answeredStories, neighbourStories} {
 			if story := kind[w.plan.Calls[i]]; story != nil {
 				s.play(st.script(story))
 			}

@@ -1,6 +1,6 @@
 # A silent end that vanishes can be billed until a later fault
 
-**Fixed for a phone whose connection outlives the fault, and for an end that never connects again. Otherwise the record now says how unsure it is: see [the design](../bills-from-evidence.md). An end on a connection that answers OPTIONS is also found gone within a second.**
+**Fixed.** See [the last section](#the-shorter-bill).
 
 **Found by** a model that went through the narrowed promises.
 
@@ -48,4 +48,30 @@ A test had come to require the long bill, after frequent probes had been taken o
 
 The probes cost 0.1 to 0.2 of a core for 1,000 held calls when they were first tried. I did not measure that again.
 
-The bill is still too long, within its doubt, for a carrier, for a phone that takes no OPTIONS, and for a phone on UDP before an outage of over 23 s.
+The bill was then still too long, within its doubt, for a carrier, for a phone that takes no OPTIONS, and for a phone on UDP before an outage of over 23 s.
+
+## The shorter bill
+
+The patch above dropped the presumption for every silent end, even for one that was being asked each 0.7 s. That caused most of its failures.
+A leg now stores which kind it was when it was last in touch, in `Silence`, at level 3.
+
+| The end | No BYE follows the fault |
+|---|---|
+| answers a pulse | It is billed until the fault, since a pulse would have found it gone. An heir used to bill such an end only until it began to hold (silent seed 95000092). |
+| is silent without one, or has just refused one | It is billed until its last sign, and each sign is saved. |
+
+Three things went wrong on the way.
+
+| What failed | Change |
+|---|---|
+| Silent seeds 137, 138 and 391 were 3 to 7 s short. A last copy of the BYE came just after the record. | The record waits for one even after a long outage. |
+| Silent seed 424 was billed until its 481, because a fault came while the bill was open. | A 481 from an end in touch ends the presumption. |
+| Two stories in which the owner dies as our BYE reaches a holder were 0.7 and 1.5 s short. | The holder gets OPTIONS first, and its answer is saved. Both stories are unchanged. |
+
+The simulation's judge no longer allows a vanished end to be billed until a later fault or move. It also no longer demands a bill until the fault for the twin of such an end: one that is silent, can have no pulse, and whose BYE no surviving server read. The proof above shows that no system meets both demands. The judges of the lab and the audit are unchanged.
+
+**Cost.** A carrier that holds, or a phone without a pulse, is billed up to 30 s short if it hangs up in a fault that loses every copy of its BYE. A held call has one more save every 30 s. Our BYE to such an end leaves a round trip and a save later, or 0.3 s later if it ignores OPTIONS.
+
+**What is left.** An end counts as silent only 5 to 10 s after it mutes, and never if it has sent no audio at all. One that stops answering its pulse is noticed after up to 2 s. Below level 3 an heir does not get `Silence`, and bills as before.
+
+**Tests.** `TestSilentEndWithoutAPulseThatVanishesIsNotBilledUntilALaterFault` and `TestSilentEndWithAPulseThatVanishesInAFaultIsBilledUntilThat`.

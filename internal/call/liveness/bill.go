@@ -68,6 +68,9 @@ func (e *Evidence) end() Moment {
 		return sent.Sooner(Exactly(e.GoneBy))
 	}
 	m := Moment{Earliest: e.proved(), At: e.Known(), Latest: e.GoneBy}
+	if e.Silence == Unwatched && !e.found(saidBye) { // It may as well have gone before a fault as in it.
+		m.At = txn.Latest(m.Earliest, e.echo())
+	}
 	if e.GoneBy.Sub(m.At) < closeEnough {
 		m.At = e.GoneBy
 	}

@@ -46,6 +46,9 @@ type Evidence struct {
 	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
 	Rerouted bool
 
+	// Silence is as it was when the end was last in touch.
+	Silence Silence `level:"3"`
+
 	// Reinvited rises. A re-INVITE came then, which may have been of any age, and whose response the end has acknowledged.
 	// It does that after hanging up too, but then it is still repeating its BYE.
 	Reinvited time.Time `level:"2"`

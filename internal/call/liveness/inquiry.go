@@ -198,12 +198,13 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 	}
 	testable := (lost.at.Before(w.GoneBy) || q.parting == disowned) && due.Sub(lost.at) < txn.Timeout
 	switch {
-	case !testable || atStake.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
+	case !testable && w.Silence != Unwatched || atStake.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
 	case now.Before(due):
 		q.byeDue = due
+	case !testable:
 	case stayed:
 		w.prove(w.GoneBy)
-	default:
+	case w.Silence != Pulsed:
 		w.findings |= wordless
 	}
 	return !q.byeDue.IsZero()
@@ -244,6 +245,7 @@ func (w *Watch) Disowned(now time.Time) {
 		return
 	}
 	if lower(&w.bye.disownedAt, now); w.Touch() == InTouch && !w.Rerouted {
+		w.Silence = Unwatched // No fault that follows says anything of when it went.
 		q.part(disowned, denied)
 	} else {
 		q.part(unsaid, gone)
@@ -315,7 +317,11 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 func (w *Watch) review(now time.Time, ways Ways, proved bool) {
 	q, inTouch := w.inquiry, w.Touch() == InTouch
 	if q.stage == asking && inTouch && !w.Rerouted {
-		q.advance(clearing)
+		// Its answer to our BYE would be the only proof, which an heir could not get again.
+		unproved := w.Silence == Unwatched && !q.spoke && w.GoneBy.Sub(w.Known()) > txn.T1
+		if q.endDue = cmp.Or(q.endDue, now.Add(tryingTime)); !unproved || txn.Due(q.endDue, now) {
+			q.advance(clearing)
+		}
 	}
 	switch overdue := txn.Due(q.endDue, now); {
 	case proved && ways.Untold && ways.End && !q.gone() && !overdue: // The next step knows when that left.
@@ -337,7 +343,7 @@ func (w *Watch) review(now time.Time, ways Ways, proved bool) {
 func (w *Watch) conclude(now time.Time, ways Ways) {
 	lostAt, back := w.lost().at, w.Back()
 	absent := ways.Absent && back.After(lostAt) && now.Sub(back) >= txn.Timeout
-	if !w.inquiry.spoke && !w.Rerouted && (absent || ways.Direct && back.Sub(lostAt) < txn.Timeout) {
+	if !w.inquiry.spoke && !w.Rerouted && w.Silence != Pulsed && (absent || ways.Direct && back.Sub(lostAt) < txn.Timeout) {
 		w.findings |= wordless
 	}
 	w.inquiry = nil

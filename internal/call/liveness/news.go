@@ -21,15 +21,20 @@ type News struct {
 type summary struct {
 	touch         Touch
 	lostAt, start time.Time // The start is zero until it is confirmed.
+	lastSign      time.Time // Roughly, and only of an end whose bill would rest on that.
 	findings      finding
+	silence       Silence
 
 	missing, flowing, talking, disowned bool
 }
 
 func (e *Evidence) summary() summary {
 	s := summary{touch: e.Touch(), lostAt: e.lost().at, findings: e.findings, missing: e.Missing(), flowing: e.audio.flowing(), talking: e.talking()}
-	if s.disowned = !e.bye.disownedAt.IsZero(); e.Confirmed() {
+	if s.disowned, s.silence = !e.bye.disownedAt.IsZero(), e.Silence; e.Confirmed() {
 		s.start = e.Start()
+	}
+	if e.Silence == Unwatched {
+		s.lastSign = txn.Latest(e.Seen, e.echoed).Truncate(txn.T1)
 	}
 	return s
 }
@@ -42,6 +47,7 @@ func (w *Watch) TakeNews() News {
 	found, sooner := was.missing && !is.missing, was.start.Sub(is.start)
 	return News{
 		Save: is.touch != was.touch || !is.lostAt.Equal(was.lostAt) || is.missing != was.missing || is.findings != was.findings ||
+			is.silence != was.silence || !is.lastSign.Equal(was.lastSign) ||
 			is.disowned != was.disowned || sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
 		SaveNow: found && w.Seen.After(w.Back()) || was.start.IsZero() != is.start.IsZero() || sooner > txn.T1 ||
 			stopped && is.touch != InTouch,

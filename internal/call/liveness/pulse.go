@@ -11,12 +11,36 @@ type pulse struct {
 	replies bool   // It has replied to one. A phone that ignores the first is left alone.
 }
 
-// AllowPulses says whether the end may be asked so often.
-func (w *Watch) AllowPulses(allowed bool) { w.pulse.allowed = allowed }
+// Silence says what would tell that an end has gone without a BYE.
+type Silence uint8
 
-// pulses reports whether the next probe is a pulse. A pause in speech is too common to draw one.
+// The values are stored.
+const (
+	NotSilent Silence = iota // Its anchor would.
+	Pulsed                   // The next pulse would.
+	Unwatched                // Nothing would, until its next probe.
+)
+
+// AllowPulses says whether the end may be asked so often.
+func (w *Watch) AllowPulses(allowed bool) {
+	switch w.pulse.allowed = allowed; {
+	case !w.Answered() || !w.GoneBy.IsZero() || w.Touch() != InTouch:
+	case !w.audio.silent():
+		w.Silence = NotSilent
+	case allowed && w.pulse.replies && !w.probes.insisting && !w.probes.deciding:
+		w.Silence = Pulsed
+	default:
+		w.Silence = Unwatched
+	}
+}
+
+// pulses reports whether the next probe is a pulse.
 func (w *Watch) pulses(sparing bool) bool {
-	a, p := &w.audio, &w.pulse
-	silent := !a.expected && !a.flowing() || a.quiet() && a.reportedAt().Sub(a.latest.last) > media.ReportEvery
-	return p.allowed && (p.seq == 0 || p.replies) && silent && !sparing && !w.Rerouted && w.Touch() == InTouch
+	p := &w.pulse
+	return p.allowed && (p.seq == 0 || p.replies) && w.audio.silent() && !sparing && !w.Rerouted && w.Touch() == InTouch
+}
+
+// silent reports whether the end holds or is muted. A pause in speech is too common to count.
+func (a *audio) silent() bool {
+	return !a.expected && !a.flowing() || a.quiet() && a.reportedAt().Sub(a.latest.last) > media.ReportEvery
 }

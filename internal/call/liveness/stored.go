@@ -28,6 +28,8 @@ type Stored struct {
 	Severed  bool      `cbor:"30,keyasint,omitempty"`
 	Vouched  bool      `cbor:"105,keyasint,omitempty" level:"3"`
 
+	Silence Silence `cbor:"106,keyasint,omitempty" level:"3"`
+
 	Flowing     bool      `cbor:"7,keyasint,omitempty"`
 	FlowedUntil time.Time `cbor:"8,keyasint,omitzero"`
 	StoppedAt   time.Time `cbor:"12,keyasint,omitzero"`
@@ -75,7 +77,7 @@ func (w *Watch) store() *Stored {
 	s := &Stored{
 		Seen: w.shown(), Echoed: w.echo(), Crossed: w.crossed, Answer: w.Answer,
 		Touch: w.Touch(), LostAt: lost.at, Presumed: lost.presumed && !w.found(wordless), Back: w.Back(), Missing: w.Missing(),
-		Rerouted: w.Rerouted, Severed: w.Severed, Vouched: w.Vouched,
+		Rerouted: w.Rerouted, Severed: w.Severed, Vouched: w.Vouched, Silence: w.Silence,
 		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.found(pauses),
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
@@ -109,7 +111,7 @@ func (s *Stored) Watch() Watch {
 		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, RangAt: s.RangAt, Reinvited: s.Reinvited, echoed: s.Echoed, crossed: s.Crossed},
 		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
 	}
-	w.CancelledAt, w.Vouched = s.CancelledAt, s.Vouched
+	w.CancelledAt, w.Vouched, w.Silence = s.CancelledAt, s.Vouched, s.Silence
 	s.restoreSignal(&w.Evidence)
 	s.restoreAudio(&w.Evidence)
 	if q := s.Inquiry; q != nil {

@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestNeighbourSeeds(t *testing.T) { playSeeds(t, DrawNeighbours, (*seedCount+9)/10) }

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/trace"
+)
+
+// Each of these faults would also have lost its BYE, or loses its answer to ours.
+func TestSilentEndWithoutAPulseThatVanishesIsNotBilledUntilALaterFault(t *testing.T) {
+	type mishap struct{ who, fault string }
+	var all []mishap
+	for _, who := range []string{"carrier", "phone", "reticent phone"} {
+		all = append(all, mishap{who, "long outage"}, mishap{who, "crash at our BYE"})
+	}
+	tellEach(t, Plan{}, all, func(s *stage, m mishap) {
+		w, from := s.world, s.bob
+		if s.bob.Quirks.IgnoresOptions = m.who == "reticent phone"; m.who == "carrier" {
+			from = s.carrier
+		}
+		caller, callee := s.call(from, alice, s.alice)
+		s.hold(caller, callee, true)
+		caller.Drop(trace.HungUp)
+		s.pause(20 * time.Second)
+		if owner := s.owner().node; m.fault == "long outage" {
+			w.faults.strike(Fault{Kind: PowerCut, For: 30 * time.Second}, owner)
+		} else {
+			w.street.detain = func(data []byte, _ func()) bool {
+				if bytes.Contains(data, []byte(caller.DialogID())) {
+					w.street.detain = nil
+					w.faults.strike(Fault{Kind: Crash}, owner)
+				}
+				return false
+			}
+			callee.HangUp(trace.HungUp)
+		}
+		s.expectBill(caller, caller, 200*time.Millisecond)
+	})
+}
+
+// The heir has none of its answers, and gets no BYE.
+func TestSilentEndWithAPulseThatVanishesInAFaultIsBilledUntilThat(t *testing.T) {
+	replaySeeds(t, DrawSilent, map[string][]uint64{"it was billed until it began to hold": {95000092}})
+	tellIn(t, Plan{Fixed: true}, func(s *stage) {
+		caller, callee := s.heldByCallee()
+		s.pause(20 * time.Second)
+		s.world.faults.strike(Fault{Kind: PowerCut, For: 8 * time.Second}, s.owner().node)
+		callee.Drop(trace.HungUp)
+		s.expectBill(caller, callee, billingError)
+	})
+}

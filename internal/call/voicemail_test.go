@@ -333,3 +333,19 @@ func TestACallInAClosedMailboxDoesNotGoOnInTheNextOne(t *testing.T) {
 		w.choose(w.logIn(desk), "mailbox_menu", "4", "new_pin")
 	})
 }
+
+func TestAVisitEndsWithItsPermission(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(withMailboxes)
+		owner, member := w.logIn(w.phone("101")), w.phone("103").Dial("*98")
+		w.choose(member, "enter_mailbox", "200#", "mailbox_menu")
+		w.provision(func(f *directory.File) {
+			withMenus(f)
+			withMailboxes(&f.Tenants[0])
+			f.Tenants[0].Phones[1].Voicemail.PIN, f.Tenants[0].Groups[0].Members = "9999", []directory.Destination{"101"}
+			f.FormerMailboxes = []directory.FormerMailbox{{Tenant: "acme", Extension: "101", Resets: 1}}
+		})
+		w.choose(owner, "mailbox_menu", "4", "failure")
+		w.choose(member, "mailbox_menu", "2", "failure")
+	})
+}

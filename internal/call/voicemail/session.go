@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/script"
 	"stayline/internal/media"
 	"stayline/internal/media/spoken"
@@ -28,6 +29,8 @@ type Session struct {
 	Tries int          `cbor:"6,keyasint,omitempty"`
 	// Earlier is that of the mailbox that the login opened.
 	Earlier uint32 `cbor:"8,keyasint,omitempty"`
+	// Resets is that of the PIN with which it did so, if that is known.
+	Resets *uint32 `cbor:"9,keyasint,omitempty" level:"3"`
 }
 
 // NewSession opens an extension's mailbox, or asks for the extension if that is empty.
@@ -40,7 +43,7 @@ func (s *Session) Next(w script.World, last script.Outcome) []script.Verb {
 	switch {
 	case last.Of == script.Starts:
 		return append([]script.Verb{script.Answer()}, s.Login.ask(w, s, "")...)
-	case s.Login == nil && s.Earlier != s.box(w).Earlier:
+	case s.Login == nil && !s.permitted(w):
 		return leave(spoken.Failure)
 	case s.Greeting != nil:
 		return s.Greeting.next(w, s, last)
@@ -85,9 +88,19 @@ func (s *Session) box(w script.World) mailbox.Box {
 	return mailbox.Of(w.Directory, w.Tenant, s.Extension)
 }
 
+// permitted reports whether what let the caller in still holds.
+func (s *Session) permitted(w script.World) bool {
+	settings, _ := w.Directory.Mailbox(w.Tenant, s.Extension)
+	_, resets := w.Directory.MailboxChanges(w.Tenant, s.Extension)
+	return s.Earlier == s.box(w).Earlier && (s.Resets == nil || *s.Resets == resets) && (settings.PIN != "" || needsNoPIN(w, s.Extension))
+}
+
 // home leaves the present part for the main menu.
 func (s *Session) home(w script.World, news media.Sounds) []script.Verb {
 	*s = Session{Extension: s.Extension, News: news, Earlier: s.box(w).Earlier}
+	if _, resets := w.Directory.MailboxChanges(w.Tenant, s.Extension); w.View.Level >= level.Three {
+		s.Resets = &resets
+	}
 	return []script.Verb{read(s.box(w).Query())}
 }
 

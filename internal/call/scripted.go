@@ -206,6 +206,7 @@ func (p *scripted) take(s *step, event Event) {
 	if p == nil {
 		return
 	}
+	p.Sent(s.env.SentAt)
 	switch e := event.(type) {
 	case Committed:
 		p.Committed(e.Number, e.Result)

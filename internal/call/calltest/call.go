@@ -134,7 +134,7 @@ func statusOf(res *sipgo.Response) int {
 
 // Request sends a request other than INVITE in the dialog. Last gets its outcome.
 func (c *Call) Request(method sipgo.RequestMethod, headers, body string) {
-	c.seq++
+	c.seq += 1 + c.e.SkipsSeq
 	c.Last = 0
 	cl := &client{branch: "z9hG4bK" + c.e.unique(), method: method}
 	cl.done = func(res *sipgo.Response) {

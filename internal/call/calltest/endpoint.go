@@ -49,6 +49,8 @@ type Endpoint struct {
 	Headers string
 	// Proxies are the URIs of record-routing proxies, from the server towards the endpoint.
 	Proxies []string
+	// SkipsSeq is how many numbers it leaves out before each Request, as RFC 3261 §12.2.2 allows.
+	SkipsSeq uint32
 	// Off drops everything that it sends or gets.
 	Off bool
 

@@ -32,6 +32,8 @@ type entry struct {
 	checked bool
 	// unplayed is for Outcome.Unplayed.
 	unplayed bool
+	// unanswered says that the 200 to the last key's INFO may still wait for the save. A phone sends no further key until then.
+	unanswered bool
 }
 
 func (s *Script) gather(w World, p Program, v *Verb) {
@@ -73,9 +75,18 @@ func (s *Script) takeKeys(w World, p Program, v *Verb) bool {
 				return false
 			}
 			s.enter(waiting, w.Now.Add(keyTime))
+			e.unanswered = s.Keypad.Way == ByInfo
 		}
 	}
 	return true
+}
+
+// Sent says when the effects of the last Advance were carried out.
+func (s *Script) Sent(at time.Time) {
+	if s.Entry.unanswered && s.Phase == waiting {
+		s.Until = txn.Latest(s.Until, at.Add(keyTime))
+	}
+	s.Entry.unanswered = false
 }
 
 // heldUntil counts an entry's pause from when its last key came up, if that was held for long.

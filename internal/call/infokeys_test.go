@@ -1,0 +1,23 @@
+package call_test
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/call"
+)
+
+// A phone sends its next INFO only once it has the 200 to its last, which waits for the save.
+func TestThePauseAfterAnInfoKeyCountsFromItsAnswer(t *testing.T) {
+	w := newWorld(t, none, -1)
+	w.withMenus()
+	a := w.phone("101").Dial("500")
+	w.told(a, "main")
+	w.signal(a, "210")
+	const save = 4 * time.Second
+	env, machine := w.env(), w.calls()[0].machine
+	env.SentAt, env.Now = w.now.Add(save), w.now.Add(save)
+	expect(w, "the checks that end an entry, as the 200 leaves", len(machine.Step(env, call.Tick{}).Ask), 0)
+	env.Now = env.Now.Add(3 * time.Second)
+	expect(w, "those after a pause", len(machine.Step(env, call.Tick{}).Ask), 1)
+}

@@ -216,3 +216,17 @@ func TestWhoTakesAParkedCallIsSentNoSilenceFirst(t *testing.T) {
 		expect(w, "the picker", picker.State, calltest.Up)
 	})
 }
+
+func TestRingingBackLeavesAParkedCallItsLastLegs(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withParking()
+		desk := w.phone("100")
+		a := w.park(w.carrier("second"), desk, "701")
+		for range 49 {
+			w.phone("100").OnCall = func(c *calltest.Call) { c.Refuse(486, "") }
+		}
+		desk.OnCall = func(c *calltest.Call) { c.Refuse(486, "") }
+		w.wait(5 * time.Minute)
+		w.retrieve(a, w.phone("101"), "701")
+	})
+}

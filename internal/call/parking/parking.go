@@ -49,7 +49,7 @@ func (p *Parked) Next(w script.World, last script.Outcome) []script.Verb {
 			return []script.Verb{answer, script.Play(spoken.ParkedAt + spoken.Digits(p.Slot)), script.Wait(lot.Return())}
 		}
 		return []script.Verb{answer, script.Wait(lot.Return())}
-	case last.Of == script.Dials:
+	case last.Of == script.Dials, w.Line.Spent && p.By != "": // Whoever takes it out needs a leg too.
 		return []script.Verb{script.Wait(lot.Return())}
 	case p.By == "":
 		return []script.Verb{script.HangUp(routing.Completed)}

@@ -300,3 +300,19 @@ func TestAPartyIsRecordedOnceItIsInItsRoom(t *testing.T) {
 		expect(w, "the recordings", w.tracksRunning(), 1)
 	})
 }
+
+func TestASupervisorStaysWithAnAgentWhoIsGivenACall(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withRooms()
+		colleague := w.phone("101")
+		first, customer := w.connect(colleague, outside, w.carrier("first"))
+		consultation, agent := w.connect(colleague, "100", w.phone("100"))
+		boss := w.listenIn(w.phone("103"))
+		w.command(boss, "5", "whispering")
+		first.TransferTo(consultation)
+		w.wait(20 * time.Second)
+		expect(w, "the supervisor's call", boss.State, calltest.Up)
+		expect(w, "whom the supervisor hears", [2]bool{w.mayHear(boss, agent), w.mayHear(boss, customer)}, [2]bool{true, true})
+		expect(w, "who hears the whisper", [2]bool{w.mayHear(agent, boss), w.mayHear(customer, boss)}, [2]bool{true, false})
+	})
+}

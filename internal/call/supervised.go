@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"fmt"
 
 	"stayline/internal/base/ident"
@@ -48,16 +49,28 @@ func (s *step) settleWatch() {
 	if s.NoteIf(watch.Expire(s.Now), leg.Learnt); len(watch.Watchers) > 0 && s.mayBeWatched(s.leg(watch.Agent)) {
 		return
 	}
-	for _, watcher := range watch.Watchers {
-		s.tell(watcher.Call, 0, order.Order{Action: supervisor.Recheck})
+	s.endWatch("")
+}
+
+// handWatchOver sends the supervisors of a leg that has moved after it, to the call in which it is now.
+func (s *step) handWatchOver(moved leg.ID, to ident.CallID) {
+	if s.Watch != nil && s.Watch.Agent == moved {
+		s.endWatch(to)
+	}
+}
+
+func (s *step) endWatch(next ident.CallID) {
+	for _, watcher := range s.Watch.Watchers {
+		s.tell(watcher.Call, 0, order.Order{Action: supervisor.Recheck, To: string(next)})
 	}
 	s.Watch = nil
 	s.Note(leg.Learnt)
 }
 
-// recheck has a supervisor repeat its order to a call at once.
-func (p *scripted) recheck(from ident.CallID) {
+// recheck has a supervisor repeat its order to a call at once, or give it to the next if that names one.
+func (p *scripted) recheck(from, next ident.CallID) {
 	if p != nil && p.Program.Supervisor.Mix() != (media.Mix{}) && p.Program.Supervisor.Call == from {
+		p.Program.Supervisor.Call = cmp.Or(next, from)
 		p.Cut()
 	}
 }

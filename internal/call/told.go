@@ -48,7 +48,7 @@ func (s *step) told(m *order.Message) {
 		}
 		return
 	case m.Order.Action == supervisor.Recheck:
-		s.Script.recheck(m.From)
+		s.Script.recheck(m.From, ident.CallID(m.Order.To))
 		return
 	case slices.Contains([]order.Action{supervisor.Listen, supervisor.Whisper, supervisor.Join, supervisor.Leave}, m.Order.Action):
 		answer = s.supervise(m)

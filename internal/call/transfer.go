@@ -318,6 +318,7 @@ func (s transfers) join(o transfers) {
 	o.Legs = slices.DeleteFunc(o.Legs, func(l *leg.Leg) bool {
 		moves := l != replaced && l.State != leg.Clearing
 		if moves {
+			o.handWatchOver(l.ID, s.Record.ID)
 			o.shareLeg(l, s.Now)
 			l.Place.JoinedAt = s.Now
 			s.takeStay(o.step, l)

@@ -3,6 +3,7 @@ package call
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -41,11 +42,25 @@ func (s *step) matchCodecs(waiting, target *leg.Leg) pairing.Match {
 	if waiting.Converted(target) {
 		return pairing.Matched
 	}
-	match := pairing.MatchCodecs(waiting, target, s.Now, s.Now.Add(JoinTime))
-	if match == pairing.Unmatchable && s.convert(waiting, target) {
-		return pairing.Matched
+	until := s.Now.Add(JoinTime)
+	for _, l := range []*leg.Leg{waiting, target} {
+		if slices.Equal(l.Session.Tried(s.Now), leg.PlayerOffer) {
+			if match := pairing.MatchPlayer(l, s.Now, until); match != pairing.Matched || s.convert(waiting, target) {
+				return match
+			}
+		}
 	}
-	return match
+	switch match := pairing.MatchCodecs(waiting, target, s.Now, until); {
+	case match != pairing.Unmatchable:
+		return match
+	case s.convert(waiting, target):
+		return pairing.Matched
+	case waiting.Deaf() && waiting.IsPhone() && !target.Deaf(): // It may have Opus, which neither was asked for.
+		return pairing.MatchPlayer(waiting, s.Now, until)
+	case target.Deaf() && target.IsPhone() && !waiting.Deaf() && !target.Ack.Waiting():
+		return pairing.MatchPlayer(target, s.Now, until)
+	}
+	return pairing.Unmatchable
 }
 
 // offerMore rings an end that has refused our codecs once more, if a mixer has others, and reports whether it does. The first

@@ -98,3 +98,20 @@ func TestNothingIsConvertedBelowLevelTwoOrWithFullMixers(t *testing.T) {
 		})
 	}
 }
+
+func TestATransferMovesAnEndToACodecThatCanBeConverted(t *testing.T) {
+	const g722 = "9 G722/8000"
+	for _, targetIsWide := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			desk, wide, narrow := w.phone("100"), w.phone("101"), w.phone("102")
+			desk.Codecs, wide.Codecs = []string{g722, pcmu}, []string{g722, opus}
+			first, a := w.connect(desk, "101", wide)
+			second, b := w.connect(desk, "102", narrow)
+			if targetIsWide {
+				first, second = second, first
+			}
+			first.TransferTo(second)
+			w.converted(a, b)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -156,20 +157,26 @@ func (p *pickup) mayTake(ringing *call, picker *leg.Leg) bool {
 	if ringing.Hunt == nil || ringing.Placing != nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.legsSoFar() >= maxLegs {
 		return false
 	}
-	return p.rung(ringing) != nil
+	_, rings := p.rung(ringing)
+	return rings
 }
 
-// rung returns the leg in whose place the picker would answer, or nil.
-func (p *pickup) rung(ringing *call) *leg.Leg {
-	return ringing.findLeg(func(l *leg.Leg) bool {
-		if !l.Calling() || !l.IsPhone() || l.Party.Tenant != p.Wanted.Tenant {
-			return false
+// rung returns the branch in whose place the picker would answer, if there is one.
+func (p *pickup) rung(ringing *call) (branch int, rings bool) {
+	named := func(phone Phone, branch int) bool {
+		return p.Replaces.Ours == "" && slices.Contains(append(ringing.Hunt.groupsOf(phone, branch), "", phone.Extension), p.Wanted.Extension)
+	}
+	for _, l := range ringing.Legs {
+		if l.Calling() && l.IsPhone() && l.Party.Tenant == p.Wanted.Tenant && (named(l.Phone(), l.Place.Branch) || p.Replaces.Ours != "" && p.Replaces.Matches(&l.Dialog)) {
+			return l.Place.Branch, true
 		}
-		if p.Replaces.Ours != "" {
-			return p.Replaces.Matches(&l.Dialog)
+	}
+	for _, m := range ringing.Hunt.Sleepers {
+		if m.awaited() && m.Phone.Tenant == p.Wanted.Tenant && named(m.Phone, m.Branch) {
+			return m.Branch, true
 		}
-		return slices.Contains(append(ringing.Hunt.groupsOf(l), "", l.Party.Extension), p.Wanted.Extension)
-	})
+	}
+	return 0, false
 }
 
 // join moves the picker's leg out of its own call, and has it answer the ringing one.
@@ -202,7 +209,7 @@ func (p *pickup) join(own, ringing *step) {
 	if p.Parked {
 		ringing.unpark(waiting, picker)
 	} else {
-		picker.Place.Branch = p.rung(ringing.call).Place.Branch
+		picker.Place.Branch, _ = p.rung(ringing.call)
 		ringing.occupyHosted(picker)
 		ringing.Hunt.close(ringing, picker)
 	}
@@ -237,14 +244,39 @@ func (s *step) unpark(parked, picker *leg.Leg) {
 	s.endScript()
 }
 
-// groupsOf returns the ring groups of its own tenant through which a leg is being called, nearest first.
-func (d *dialler) groupsOf(l *leg.Leg) (groups []string) {
-	for _, b := range d.Path(l.Place.Branch) {
-		if b.Target.Kind == routing.Group && b.Target.Tenant == l.Party.Tenant {
+// groupsOf returns the ring groups of its own tenant through which a phone is being called on a branch, nearest first.
+func (d *dialler) groupsOf(phone Phone, branch int) (groups []string) {
+	for _, b := range d.Path(branch) {
+		if b.Target.Kind == routing.Group && b.Target.Tenant == phone.Tenant {
 			groups = append(groups, b.Target.Name)
 		}
 	}
 	return groups
+}
+
+// ringingAt returns what lamps and pickups see of a phone that is being called on a branch.
+func (c *call) ringingAt(phone Phone, branch int, tag string) lamps.Dialog {
+	d := lamps.Dialog{
+		Phone: lamps.Phone(phone), Tag: tag, Early: true, Incoming: true,
+		Groups: strings.Join(c.Hunt.groupsOf(phone, branch), " "), Since: c.Hunt.Since.UnixMilli(),
+	}
+	if waiting := c.leg(c.Hunt.For).Party; waiting.Tenant == phone.Tenant {
+		d.For = waiting.Extension
+	}
+	return d
+}
+
+// wakingDialogs stand for the phones that nothing rings but a push.
+func (c *call) wakingDialogs() (dialogs []lamps.Dialog) {
+	if c.Hunt == nil {
+		return nil
+	}
+	for i, m := range c.Hunt.Sleepers {
+		if m.awaited() && c.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Phone() == m.Phone }) == nil {
+			dialogs = append(dialogs, c.ringingAt(m.Phone, m.Branch, fmt.Sprintf("%s-waking-%d", c.Record.ID, i)))
+		}
+	}
+	return dialogs
 }
 
 // Dialogs includes a phone that has not said yet that it rings. That is never saved, and an heir must name it too.
@@ -256,15 +288,13 @@ func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 		d := lamps.Dialog{Phone: lamps.Phone(l.Phone()), Tag: l.LocalTag, Early: l.State != leg.Up, Incoming: l.Ours}
 		if l.Calling() {
 			start := strings.LastIndexByte(l.Local, '<')
-			d.CallID, d.PhoneTag, d.Groups = l.CallID, l.RemoteTag, strings.Join(c.Hunt.groupsOf(l), " ")
-			if waiting := c.leg(c.Hunt.For).Party; waiting.Tenant == l.Party.Tenant {
-				d.For = waiting.Extension
-			}
-			d.Since = c.Hunt.Since.UnixMilli()
+			d = c.ringingAt(l.Phone(), l.Place.Branch, l.LocalTag)
+			d.CallID, d.PhoneTag = l.CallID, l.RemoteTag
 			d.Caller, d.CallerName = strings.Trim(l.Local[start:], "<>"), strings.Trim(l.Local[:start], `" `)
 		}
 		dialogs = append(dialogs, d)
 	}
+	dialogs = append(dialogs, c.wakingDialogs()...)
 	if slot, parked := c.Script.slot(); parked {
 		dialogs = append(dialogs, lamps.Dialog{Phone: lamps.Phone(slot), Tag: c.leg(c.Script.For).LocalTag + "-parked"})
 	}

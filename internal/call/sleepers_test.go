@@ -117,3 +117,15 @@ func TestMobileThatWakesAfterItsPushHasFailedIsRungOnItsNewConnection(t *testing
 		expect(w, "its calls", len(mobile.Calls), 1)
 	})
 }
+
+func TestACallThatWaitsForAMobileCanBePickedUp(t *testing.T) {
+	scripted(t, func(w *world) {
+		mobile := w.mobile("101")
+		a := w.phone("100").Dial("101")
+		w.wait(time.Second)
+		w.talks(a, w.phone("102").Dial("**101"))
+		mobile.lastAwake = w.now
+		w.wait(time.Second)
+		expect(w, "the mobile's calls", len(mobile.Calls), 0)
+	})
+}

@@ -51,7 +51,7 @@ func dialogElements(extension, domain string, dialogs []Dialog) string {
 		if d.Incoming {
 			direction = "recipient"
 		}
-		if !d.rings() {
+		if !d.rings() || d.CallID == "" { // A mobile that is being woken has no dialog to name yet.
 			fmt.Fprintf(&b, `<dialog id="%s" direction="%s"><state>%s</state></dialog>`, d.Tag, direction, state)
 			continue
 		}

@@ -36,6 +36,8 @@ var (
 	errorValue = regexp.MustCompile(`^(?:#[¡¿]?\p{Lu}[\p{Lu}_/. ]+(?:/0)?[!?]?|#+|\p{Lu}\p{Ll}+\.? ?:5\d\d)$`)
 	// unmet is what an IF without a second value gives, in the languages of month.
 	unmet = regexp.MustCompile(`^(?:FALSE|FALSCH|FAUX|FALSO|ONWAAR)$`)
+	// withheld is what a database writes for an empty value, and a portal for one that it hides.
+	withheld = regexp.MustCompile(`^(?:(?i:[(<\[]?null[)>\]]?)|\\N|NaN|[*•●]{3,})$`)
 	// truth is what else becomes of true and false, in whatever case they were typed.
 	truth = regexp.MustCompile(`^(?:TRUE|WAHR|VRAI|VERDADERO|VERO|VERDADEIRO|WAAR|True|False)$`)
 )
@@ -59,6 +61,8 @@ func tidy(cell string, column Column) (string, error) {
 	case column.Free && kept == nil:
 	case tidied == "0" && !column.Dialled, unmet.MatchString(tidied):
 		return "", fmt.Errorf("%s holds what a formula gives when it finds nothing; empty the cell, or write =\"…\" around it if it is right", column.Name)
+	case withheld.MatchString(tidied):
+		return "", fmt.Errorf("%s holds what an export writes for a missing or hidden value; empty the cell, or write =\"…\" around it if it is right", column.Name)
 	case truth.MatchString(tidied):
 		return "", fmt.Errorf("a spreadsheet has turned %s into a truth value; %s", column.Name, fix)
 	case quantity.MatchString(tidied):

@@ -35,7 +35,7 @@ func headerOf(cells []string, layout Layout) header {
 	return h
 }
 
-// recognize takes a row as the header of the first layout, unless it lacks that one's first column and an export's fits as well.
+// recognize takes a row as the header of the first layout, unless it lacks that one's first column and an export's fits better.
 func recognize(cells []string, layouts []Layout) (h header, layout int) {
 	if h = headerOf(cells, layouts[0]); h.places[0] >= 0 {
 		return h, 0
@@ -43,7 +43,7 @@ func recognize(cells []string, layouts []Layout) (h header, layout int) {
 	for i, export := range layouts {
 		other := headerOf(cells, export)
 		for c, column := range export.Columns {
-			if other.places[c] >= 0 && other.found >= h.found && slices.Contains(export.Marks, column.Name) {
+			if other.places[c] >= 0 && other.found > h.found && slices.Contains(export.Marks, column.Name) {
 				h, layout = other, i
 			}
 		}
@@ -61,8 +61,8 @@ func (h header) isComplete() bool {
 	return h.found >= 2
 }
 
-// plainValue matches what no column is called: a number, a host name, or a label such as "Tenant:".
-var plainValue = regexp.MustCompile(`^\PL*\d\PL*$|^\S*[\pL\d]\.[\pL\d]\S*$|:$`)
+// plainValue matches what no column is called: a number, a host name, a label such as "Tenant:", or a value that is kept as text.
+var plainValue = regexp.MustCompile(`^\PL*\d\PL*$|^\S*[\pL\d]\.[\pL\d]\S*$|:$|^="`)
 
 func hasPlainValue(cells []string) bool {
 	return slices.ContainsFunc(cells, func(cell string) bool { return plainValue.MatchString(trim(cell)) })
@@ -80,14 +80,14 @@ func (h header) givesWayTo(cells, above []string) bool {
 		return !hasPlainValue(h.read(cells, true)) && headerOf(cells, h.Layout).isComplete()
 	}
 	next := headerOf(cells, h.Layout)
-	if next.isComplete() || next.found >= 3 {
+	if next.found >= 3 {
 		return true
 	}
 	if hasPlainValue(h.read(next.cells, true)) {
 		return false
 	}
 	read := h.read(next.cells, false)
-	return headerOf(read, h.Layout).found > 0 ||
+	return next.isComplete() || headerOf(read, h.Layout).found > 0 ||
 		hasPlainValue(h.read(above, true)) && !strings.ContainsFunc(strings.Join(read, ""), unicode.IsDigit)
 }
 
@@ -133,7 +133,7 @@ func (h header) check() (ignored []string, err error) {
 	}
 	for i, column := range h.Columns {
 		if column.Required && h.places[i] < 0 {
-			return nil, fmt.Errorf("the column %q is missing from this row of names; the file needs %s", column.Name, requiredNames(h.Columns))
+			return nil, fmt.Errorf("the column %q is missing from this row of names; the file needs %s (if these are values, write =\"…\" around each)", column.Name, requiredNames(h.Columns))
 		}
 	}
 	return ignored, nil

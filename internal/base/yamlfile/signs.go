@@ -8,9 +8,14 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
+// typeset is a curly quote, or a space that YAML does not take for one.
+const typeset = `[“”„‘’«»\x{a0}\x{200b}\x{202f}]`
+
 var (
 	// mayHide spares a file without such a value its second parse.
-	mayHide = regexp.MustCompile(`(?m):[ \t]+(?:[!&]|#\S)|voicemail:[ \t\r]*(?:#|$)`)
+	mayHide = regexp.MustCompile(`(?m):[ \t]+(?:[!&]|#\S)|voicemail:[ \t\r]*(?:[#,}]|$)|` + typeset)
+	// typesetEdge may belong to a secret, but is more likely to have been pasted with it.
+	typesetEdge = regexp.MustCompile(`^` + typeset + `|` + typeset + `$`)
 	// Any other value behind a # was most likely turned off on purpose.
 	secretName     = regexp.MustCompile(`(?:password|secret|^pin)$`)
 	commentedValue = regexp.MustCompile(`^#\S`)
@@ -30,6 +35,9 @@ func hidden(key, value *yaml.Node, want reflect.Type) *Error {
 		return nil
 	}
 	bare := value.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
+	if bare && secretName.MatchString(key.Value) && typesetEdge.MatchString(value.Value) {
+		return &Error{Line: key.Line, Message: key.Value + " starts or ends with a curly quote or an unusual space; remove that, or put the value in straight quotes"}
+	}
 	empty := bare && value.Value == ""
 	anchor := bare && value.Anchor != "" && restOfAnchor.MatchString(value.Value)
 	tag := value.Style&yaml.TaggedStyle != 0 && (empty || !strings.HasPrefix(value.Tag, "!!"))

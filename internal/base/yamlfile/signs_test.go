@@ -40,6 +40,8 @@ func TestAMailboxAPINOrAKeyIsNotDroppedInSilence(t *testing.T) {
 	for text, want := range map[string]string{
 		"voicemail:": ":1: voicemail is empty", "voicemail: # for Ann\r\nkeys: {}": ":1: voicemail is empty",
 		"voicemail:\n  pin: #4711": ":2: pin starts with", "keys:\n  1: 100\n  #: \"500\"\r\n": ":3: a # begins a comment",
+		"{voicemail: }": ":1: voicemail is empty", "{voicemail: , keys: {}}": ":1: voicemail is empty",
+		"voicemail: {pin: “4711”}": ":1: pin starts or ends with", "voicemail:\n  pin: 4711\u00a0": ":2: pin starts or ends with", `voicemail: {pin: "“4711”"}`: "",
 		"voicemail: {}": "", "voicemail: null": "", "voicemail:\n  pin: 4711": "", "keys:\n  \"#\": 500\n  #1: 100\n  #: two words": "",
 	} {
 		var file struct {

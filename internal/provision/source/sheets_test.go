@@ -50,7 +50,7 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 		"#ERROR!", "Err:509", "Fehler:502", "#NUM!", "#NULL!", "#SPILL!", "#NOM?", "#WERT!", "#¿NOMBRE?", "#¡DIV/0!", "#ИМЯ?", "#NV", "#N/D", "#GETTING_DATA", "####",
 		"1.23457e+11", "123456.0", `"1,234"`, "2-Jan", "Mar-25", "1/2/2027",
 		"05.Jan", "05. Mrz", "05-janv", "5-ene", "05/dez", "gen-25", "2024-01-05", "2024/1/5", "05.01.2024", "5-1-2024", "1月5日", "12:30:00", "1.001",
-		"0", "FALSE", "FALSCH", "FAUX", "TRUE", "True", "False", "WAHR", "VRAI", "VERDADERO",
+		"0", "FALSE", "FALSCH", "FAUX", "TRUE", "True", "False", "WAHR", "VRAI", "VERDADERO", "NULL", "(null)", `\N`, "NaN", "********", "••••••",
 		"50.00%", `"5,50 %"`, "-1.20%", "1.50E-05", "-1.2E+11", `"1,234.50"`, "$100.00", `"$1,234"`, `"100,00 €"`,
 	} {
 		for column, row := range map[string]string{"password": "a,a.example,100," + damage + ",x", "auth_user": "a,a.example,100,x," + damage} {
@@ -101,6 +101,26 @@ func TestWordsOfAHeaderElsewhereDoNotSpoilASheet(t *testing.T) {
 	} {
 		if source, err := phones(text); err != nil || len(source.Change.Phones) != 1 || source.Change.Phones[0].Tenant != "a" {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestOneTenantsSheetIsReadAsWritten(t *testing.T) {
+	for text, want := range map[string]string{
+		"extension,password,emergency_caller_id,Enabled\n100,hush,+12025550199,yes\n": "100+12025550199 ",
+		"extension,password,Type\n100,Password!,Extension\n101,hush,Fax\n":            "100 101 ",
+		"extension,password\n100,hush\n=\"reception\",HvKqwZpL\n":                     "100 reception ",
+	} {
+		source, err := Phones("p.csv", []byte(text), Into{Tenant: "acme"})
+		if err != nil {
+			t.Fatalf("%q: %v", text, err)
+		}
+		var got strings.Builder
+		for _, phone := range source.Change.Phones {
+			got.WriteString(phone.Extension + phone.EmergencyCallerID + " ")
+		}
+		if got.String() != want {
+			t.Errorf("%q gives %q", text, &got)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"cmp"
+	"iter"
+	"time"
+
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -25,6 +29,19 @@ func (call *Call) Owned() (cluster.Owned, error) {
 		ID: call.ID, Owner: call.Owner, Epoch: call.Epoch, Serial: call.Serial, Seen: call.Seen, Via: call.Via,
 		Offered: call.Offered, LastAlive: call.LastAlive, Summary: summary, Audio: call.Audio,
 	}, err
+}
+
+// Unrecorded yields each call that has no record yet, with its owner's last heartbeat. They must not be changed.
+func (s *State) Unrecorded() iter.Seq2[*Call, time.Time] {
+	return func(yield func(*Call, time.Time) bool) {
+		for _, slot := range s.calls.slots {
+			for _, call := range slot {
+				if !call.OpenSince.IsZero() && !yield(call, cmp.Or(s.writers[call.Owner], &writer{}).lastAlive) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // CallIsOver reports whether a call is gone, or stays only until its ends are cleared. An unplugged phone makes that 32 s.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call"
 	"stayline/internal/cluster/warden"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/opening"
@@ -26,7 +27,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	state := ledger.New()
 	local := voter.NewState(state)
 	records, err := archive.Start(ctx, archive.Config{
-		Store: n.store, Ledger: n.ledger, State: state, Local: local,
+		Store: n.store, Ledger: n.ledger, State: state, Local: local, Stranded: call.Stranded,
 		DataDir: n.cfg.DataDir, Cluster: n.secret.ClusterID(), Retention: n.cfg.Records.Retention(), Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
 	})
 	if err != nil {

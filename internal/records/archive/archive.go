@@ -49,8 +49,10 @@ type Config struct {
 	Retention time.Duration
 	// KnowsDate, if set, says whether the node's time is the cluster's yet. Until then no record expires.
 	KnowsDate func() bool
-	Sinks     []Sink
-	Log       *slog.Logger
+	// Stranded is call.Stranded.
+	Stranded func(stored []byte, lastAlive, now time.Time) (*records.Record, error)
+	Sinks    []Sink
+	Log      *slog.Logger
 }
 
 // Archive implements member.Archive.

@@ -110,7 +110,7 @@ func (e *exporter) export(ctx context.Context) error {
 		if mine {
 			limit = exportBatch + e.more
 		}
-		rows, more, err := db.after(ctx, current.Delivered, held.Serial, limit)
+		rows, more, err := e.settled(ctx, func() ([]row, bool, error) { return db.after(ctx, current.Delivered, held.Serial, limit) })
 		if rev != e.rev || len(rows) == 0 {
 			e.rev, e.tended = rev, time.Now()
 		}

@@ -78,7 +78,8 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err err
 		case !earlier.StartedAt.Equal(record.StartedAt):
 			record.ID = secondID(&record)
 			r.Body = codec.Encode(record)
-		case supersedes(&record, &earlier) || stored.Place.Serial == orphanSerial && !supersedes(&earlier, &record):
+		// Where neither supersedes the other, the first in the ledger's order stays. So every archive keeps the same one.
+		case record.Supersedes(&earlier) || stored.Place.Serial == orphanSerial && !earlier.Supersedes(&record):
 			if _, err := tx.ExecContext(ctx, `DELETE FROM records WHERE id = ?`, record.ID); err != nil {
 				return err
 			}
@@ -93,11 +94,4 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err err
 func secondID(record *records.Record) ident.CallID {
 	sum := sha256.Sum256(fmt.Append(nil, record.ID, record.StartedAt.UnixMicro()))
 	return ident.CallID(hex.EncodeToString(sum[:12]))
-}
-
-// supersedes chooses between two records of one call. A member that is forced to go on alone may take over a call that had
-// ended without its knowledge, and end it again. The true record is then the one from before that takeover.
-// Where neither supersedes the other, the first in the ledger's order stays. So every archive keeps the same one.
-func supersedes(a, b *records.Record) bool {
-	return len(a.Owners) > 0 && len(b.Owners) > 0 && a.Owners[len(a.Owners)-1].Since.Before(b.Owners[len(b.Owners)-1].Since)
 }

@@ -37,7 +37,7 @@ func (a *Archive) Merge(ctx context.Context, replay func(replica.Machine) error,
 	for _, record := range old.Pending(from) {
 		stored = append(stored, record.Body)
 	}
-	return submit(ctx, a.config.Ledger, stored)
+	return submit(ctx, a.config.Ledger, append(stored, a.strandedIn(old, from)...))
 }
 
 // partedAfter returns the last serial that two histories have in common.

@@ -108,7 +108,7 @@ func (w *waiting) add(ctx context.Context, db *database, r row) error {
 	case !earlier.StartedAt.Equal(record.StartedAt):
 		record.ID = secondID(&record)
 		return w.add(ctx, db, row{r.Place, codec.Encode(record)})
-	case supersedes(&record, earlier):
+	case record.Supersedes(earlier):
 		w.entries = slices.DeleteFunc(w.entries, func(e *waitingRecord) bool { return e.at.id == record.ID })
 	default:
 		return nil

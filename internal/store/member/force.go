@@ -143,22 +143,29 @@ func (d *disk) promotionAlone(term uint64) (entries []*raftpb.Entry, _ error) {
 	return entries, nil
 }
 
+// readOwn reads a key while the member serves no client. A missing one gives the zero value.
+func readOwn[T any](ctx context.Context, r *raftServer, key string) (none T, _ error) {
+	found, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(key)})
+	if err != nil || len(found.Kvs) == 0 {
+		return none, err
+	}
+	return codec.Decode[T](found.Kvs[0].Value)
+}
+
 // storeFork makes a forced member the only one in the list, and says where its history parts from the others'.
 func (r *raftServer) storeFork(ctx context.Context, self cluster.Member) error {
 	ctx, cancel := r.log.patiently(ctx)
 	defer cancel()
-	found, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(cluster.MembersKey)})
+	before, err := readOwn[cluster.Members](ctx, r, cluster.MembersKey)
 	if err != nil {
 		return err
 	}
-	var before cluster.Members
-	for _, kv := range found.Kvs {
-		if before, err = codec.Decode[cluster.Members](kv.Value); err != nil {
-			return err
-		}
+	noted, err := r.noteForce(ctx, before.List)
+	if err != nil {
+		return err
 	}
 	txn := &pb.TxnRequest{}
-	for _, op := range []store.Op{store.Fork(r.startRev), nextMembers(before, []cluster.Member{self})} {
+	for _, op := range append(noted, store.Fork(r.startRev), nextMembers(before, []cluster.Member{self})) {
 		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(op.Key), Value: op.Value}}})
 	}
 	_, err = r.Txn(ctx, txn)

@@ -131,8 +131,8 @@ def messages(c: h.Cluster) -> list[h.Json]:
     return [json.loads(line) for line in c.ask("messages", "--json").splitlines()]
 
 
-def sound_of(api: a.Api, message: h.Json) -> bytes:
-    with api.open("GET", f"/v1/messages/{message['id']}/audio") as response:
+def sound_of(api: a.Api, message: h.Json, kind: str = "messages") -> bytes:
+    with api.open("GET", f"/v1/{kind}/{message['id']}/audio") as response:
         if response.status != 200:
             raise k.Failed(f"the audio got {response.status}")
         with wave.open(response) as file:

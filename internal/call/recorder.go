@@ -81,7 +81,7 @@ func (r *recorder) store(s *step, begins, changed bool) {
 	}
 	if begins = begins || txn.Expired(&r.RetryAt, s.Now); begins {
 		tenant, _ := s.Directory.Tenant(r.Tenant)
-		s.out.Notes = append(s.out.Notes, r.Draft.Begin(tenant.RecordingQuota()))
+		s.out.Notes = append(s.out.Notes, r.Draft.Begin(tenant.RecordingQuota(), s.View.Level))
 	}
 	if begins || changed {
 		s.out.Notes = append(s.out.Notes, r.Draft.Update())

@@ -180,10 +180,10 @@ func TestAPhonesRecordKey(t *testing.T) {
 func TestARecordingThatIsRefusedBeginsOnceThereIsRoom(t *testing.T) {
 	scripted(t, func(w *world) {
 		w.recordCalls(directory.RecordAlways)
-		w.books.notes[sounds.UnavailableKey] = []byte{1}
+		w.books.notes[sounds.FullKey] = []byte{1}
 		w.connect(w.phone("101"), "100", w.phone("100"))
 		expect(w, "the tracks", w.tracksRunning(), 0)
-		delete(w.books.notes, sounds.UnavailableKey)
+		delete(w.books.notes, sounds.FullKey)
 		w.wait(11 * time.Second)
 		expect(w, "the recording", fmt.Sprint(w.tracksRunning(), w.recordings()), "1acme[101 100]")
 	})
@@ -217,4 +217,13 @@ func TestARecordedCallIsMovedToACodecThatCanBeDecodedIfItsEndsShareOne(t *testin
 			}
 		}
 	}
+}
+
+func TestARecordingBeginsThoughTheStoreIsSlow(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.recordCalls(directory.RecordAlways)
+		w.books.notes[sounds.UnavailableKey] = []byte{1}
+		w.connect(w.phone("101"), "100", w.phone("100"))
+		expect(w, "the tracks", w.tracksRunning(), 1)
+	})
 }

@@ -24,7 +24,7 @@ type Taped struct {
 	File string `cbor:"1,keyasint,omitempty"`
 	// Done says that the Tap has its Until, and that each of this holder's chunks is stored or counted in Lost.
 	Done bool `cbor:"2,keyasint,omitempty"`
-	// Stored is the length of the chunks that are stored. Lost is that of those which a full or hung store did not take in StoreTime.
+	// Stored is the length of the chunks that are stored. Lost is that of those which it could not keep until a full or hung store took them.
 	Stored time.Duration `cbor:"3,keyasint,omitempty"`
 	Lost   time.Duration `cbor:"4,keyasint,omitempty"`
 	// Spoke is the offset at which the end was last louder than a quiet line; 0 if this holder has not heard that.
@@ -36,7 +36,7 @@ const (
 	SampleRate = 8000
 	// ChunkTime is the most audio in a chunk. It leaves the rest of a second for late packets and the store.
 	ChunkTime = 800 * time.Millisecond
-	// StoreTime is how long a chunk is offered to the store. It outlasts an election.
+	// StoreTime is how long a working store may take over a chunk. It outlasts an election.
 	StoreTime = 10 * time.Second
 )
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/sounds"
@@ -75,12 +76,13 @@ func ReadDraft(note notes.Note) (Draft, bool) {
 
 func (d *Draft) encode() []byte { return append([]byte(draftSign), codec.Encode(d)...) }
 
-// Begin must be done before the first chunk is recorded. It fails if the store for sound is unavailable, or the tenant's
+// Begin must be done before the first chunk is recorded. It fails if the store for sound is full, or the tenant's
 // recordings take quota bytes. One that has begun is never refused.
-func (d *Draft) Begin(quota int64) (txn notes.Txn) {
-	txn.If = []notes.Condition{{Key: UsedKey(d.Tenant), Test: notes.Below, N: quota}}
-	sounds.Begin(&txn, d.ID, d.encode())
-	return txn
+func (d *Draft) Begin(quota int64, reached level.Level) notes.Txn {
+	return notes.Txn{
+		If:  []notes.Condition{{Key: UsedKey(d.Tenant), Test: notes.Below, N: quota}, notes.Absent(sounds.NoRecordingKey(reached))},
+		Put: []notes.Note{{Key: sounds.DraftKey(d.ID), Value: d.encode()}},
+	}
 }
 
 // Update fails unless Begin was done.

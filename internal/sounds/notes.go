@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/ledger/notes"
 )
 
@@ -20,9 +21,19 @@ const (
 	ObjectPrefix = "sound/object/"
 	// ChangesKey counts the changes to those notes, so that a member need not read them to know that there were none.
 	ChangesKey = "sound/changes"
-	// UnavailableKey exists while the store is full or does not answer. No draft is begun then.
+	// UnavailableKey exists while the store is full or does not answer. No message is begun then.
 	UnavailableKey = "sound/unavailable"
+	// FullKey exists beside it unless the store is only slow. It needs level 3.
+	FullKey = "sound/full"
 )
+
+// NoRecordingKey returns the key that exists while no call's recording is begun. A call cannot wait for a slow store, and its sound can.
+func NoRecordingKey(reached level.Level) string {
+	if reached < level.Three {
+		return UnavailableKey
+	}
+	return FullKey
+}
 
 // DraftKey returns the key of a recording's draft.
 func DraftKey(id ID) string { return DraftPrefix + id.String() }

@@ -9,9 +9,11 @@ import (
 
 	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
+	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sounds"
 	"stayline/internal/store/replica"
+	"stayline/internal/voicemail/mailbox"
 )
 
 func TestDisksThatAreReplacedInTurnKeepACallInProgress(t *testing.T) {
@@ -102,4 +104,29 @@ func TestASmallDiskIsATroubleOnceSoundIsProvisioned(t *testing.T) {
 	}
 	s.provisionRecording(directory.Tenant{Record: directory.RecordAlways}, nil)
 	s.await("it is one", func() bool { return s.members[2].has("sounds_disk") })
+}
+
+func TestAMessageWaitsForItsServerAfterALongHang(t *testing.T) {
+	s := newSite(t, nil)
+	c := s.call("acme").speak()
+	for _, m := range s.members {
+		m.hung.Lock()
+	}
+	c.hangUp()
+	time.Sleep(media.StoreTime)
+	for _, m := range s.members {
+		m.hung.Unlock()
+	}
+	time.Sleep(3 * time.Second)
+	c.speak().markEnd().heard()
+}
+
+func TestTheLampOfAClosedMailboxIsTold(t *testing.T) {
+	s := newSite(t, nil)
+	s.call("acme").speak().confirm()
+	must(s.Commit(t.Context(), notes.Txn{Put: []notes.Note{{Key: s.notes(mailbox.LampPrefix)[0].Key}}}))
+	s.restart(0, func(*member) {
+		s.provision(directory.File{FormerMailboxes: []directory.FormerMailbox{{Tenant: "acme", Extension: "101", Closed: 1}}}, 0)
+	})
+	s.await("its phones are to be told", func() bool { return len(s.notes(mailbox.LampPrefix)) == 1 })
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/call/order"
 	"stayline/internal/events"
@@ -33,7 +34,7 @@ func (s *site) recordCall(tenant string, offsets ...time.Duration) sounds.ID {
 	id := sounds.ID{Call: c.draft.ID.Call, Take: 7}
 	draft := recording.Draft{Heading: recording.Heading{Tenant: c.draft.Box.Tenant, ID: id, At: media.InstantOf(s.now().Add(-length))}}
 	draft.Mark(draft.Began().Add(length), recording.Stopped)
-	c.save(draft.Begin(1<<40), false)
+	c.save(draft.Begin(1<<40, level.Highest), false)
 	for _, offset := range offsets {
 		chunk := media.Chunk{File: id.String(), Offset: int64(offset/time.Second) * secondBytes, Audio: bytes.Repeat([]byte{0x20}, secondBytes)}
 		for part := range chunk.Parts() {

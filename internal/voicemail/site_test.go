@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -147,7 +148,11 @@ func (s *site) start(i int) {
 	})
 	s.Cleanup(m.stop)
 	s.await("the member serves", func() bool {
+		began := time.Now()
 		_, err := client.AskChunks.Call(ctx, s.client.Probe, m.Endpoint, sounds.ID{})
+		if err != nil && strings.Contains(err.Error(), "has not opened") && time.Since(began) < time.Second {
+			s.Error("a member that has just started refuses sound:", err)
+		}
 		return err == nil
 	})
 	m.down.Store(false)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
@@ -131,6 +132,9 @@ func TestAFullOrHungMajorityRefusesNewMessagesAndLosesNone(t *testing.T) {
 	s.await("new messages are refused", refuses(true))
 	if s.call("acme").begun || !errors.Is(s.SetGreeting(t.Context(), begun.draft.Box, begun.said, 1<<30), voicemail.ErrUnavailable) {
 		t.Error("a recording begins")
+	}
+	if len(s.notes(sounds.NoRecordingKey(level.Highest))) == 0 {
+		t.Error("calls are recorded")
 	}
 	s.members[1].hung.Unlock()
 	s.await("they are taken again", refuses(false))

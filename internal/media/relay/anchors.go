@@ -102,6 +102,9 @@ func (r *Relay) Install(spec media.Spec) error {
 	if !r.isAnchor(spec.Anchor) {
 		return fmt.Errorf("anchor %s: not an even port from %d to %d", spec.Anchor, r.config.Media.FirstPort, r.config.Media.LastPort)
 	}
+	if spec.Music.On {
+		r.samplesOf(spec.Music) // Its first use decodes it, which under the lock would hold up all other music.
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.tenures[spec.Anchor.Addr()].held {

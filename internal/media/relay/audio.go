@@ -157,7 +157,7 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	if kind == packet.IsRTCP {
 		a.roundTrips.Sent(data, w.now)
 	} else if a.conversation != nil && !a.orders.fax && (peer != fromMusic || a.mayRecordMix()) {
-		a.conversation.Heard(data)
+		a.recordHeard(data, peer == fromMusic)
 	}
 	if a.srtp != nil {
 		if origin := (stream.Origin{Peer: peer, ClockRate: a.orders.clockRate}); kind == packet.IsRTP {

@@ -34,6 +34,8 @@ func (a *anchor) deliverBesideMix(data []byte, w *worker) (ready, taken bool) {
 		return false, false
 	case a.conversation != nil && a.mayHearWhispers():
 		a.conversation.Heard(p)
+	case a.conversation != nil:
+		a.conversation.Beside(p)
 	}
 	return false, true
 }

@@ -29,3 +29,12 @@ func (a *anchor) recordSaid(p packet.RTP) {
 		a.conversation.Said(p)
 	}
 }
+
+// recordHeard runs under the anchor's lock, for a packet of the peer's or one that the anchor has made.
+func (a *anchor) recordHeard(p packet.RTP, made bool) {
+	if made && a.seat != nil {
+		a.conversation.Mixed(p)
+	} else {
+		a.conversation.Heard(p)
+	}
+}

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// conversationTurn leaves a quarter of a second for the store, within the second that a crash may cost.
-	conversationTurn = 750 * time.Millisecond
+	// conversationTurn leaves half a second for the store, within the second that a crash may cost.
+	conversationTurn = 500 * time.Millisecond
+	lateTurn         = int64(3 * conversationTurn / sampleTime)
 	// maxHush bounds the suppressed silence that is filled in afterwards, and so a chunk.
 	maxHush = 30 * media.SampleRate
 	// A payload of up to wordless bytes is a key (RFC 4733), or a codec's mark for silence.
@@ -34,6 +35,7 @@ type Conversation struct {
 	mu      sync.Mutex
 	chunk   media.Chunk // What names its chunks.
 	waiting [media.Channels]backlog
+	mixed   mixed
 	keyed   [media.Channels]bool // The last packet was a key's.
 }
 
@@ -90,7 +92,7 @@ func (c *Conversation) run() {
 	defer recordings.Dec()
 	timer := time.NewTimer(rand.N(conversationTurn)) // A takeover starts hundreds at once.
 	defer timer.Stop()
-	for more := true; more; c.turn() {
+	for more := true; more; c.turn(more || c.recorder.running.Err() != nil) {
 		select {
 		case <-timer.C:
 			timer.Reset(conversationTurn)
@@ -108,11 +110,13 @@ func (c *Conversation) run() {
 }
 
 // turn stores all that has come since the last. Its chunk may overlap that one, which has a hole for each late packet.
-func (c *Conversation) turn() {
+func (c *Conversation) turn(goesOn bool) {
 	c.mu.Lock()
+	deaf := len(c.waiting[0])+len(c.waiting[1]) == 0
 	for i := range c.channels {
 		c.channels[i].packets, c.waiting[i] = c.waiting[i], c.channels[i].packets[:0]
 		c.channels[i].keyed = c.keyed[i]
+		c.channels[i].unsure = goesOn && len(c.channels[i].packets) == 0 && (deaf || c.channels[i].unsure)
 	}
 	c.mu.Unlock()
 	now, whole := int64(time.Since(c.zero)/sampleTime), span{math.MaxInt64, 0}
@@ -153,11 +157,13 @@ func (s span) with(other span) span {
 // channel is one direction of a Conversation. It tells the silence that a sender has suppressed from audio that was lost.
 type channel struct {
 	reel
-	packets backlog
-	newest  heard
-	keyed   bool   // That is a key's, and so does not say that silence follows.
-	covered int64  // Up to where the sender is accounted for.
-	hushed  []span // The suppressed silence that is in no chunk yet.
+	packets  backlog
+	newest   heard
+	keyed    bool   // That is a key's, and so does not say that silence follows.
+	unsure   bool   // Nothing came either way for a turn since, so only its next packet will show whether speech was lost.
+	covered  int64  // Up to where the sender is accounted for.
+	presumed int64  // The last turn that took the sender for silent.
+	hushed   []span // The suppressed silence that is in no chunk yet.
 }
 
 // wind puts the packets on the reel, and widens a span to what the channel then has.
@@ -178,8 +184,12 @@ func (c *channel) wind(now int64, whole span) span {
 		c.newest, c.covered = p, max(c.covered, placed.until)
 	}
 	// A turn that is late follows a freeze, in which the sender may have spoken.
-	if c.newest.codec == media.NoCodec && !c.keyed && c.covered > 0 && now-c.covered < int64(2*conversationTurn/sampleTime) {
-		c.hush(now)
+	if c.newest.codec == media.NoCodec && !c.keyed && c.covered > 0 && now-max(c.covered, c.presumed) < lateTurn {
+		if c.presumed = now; c.unsure {
+			c.hush(now - maxHush + lateTurn)
+		} else {
+			c.hush(now)
+		}
 	}
 	for _, hushed := range c.hushed {
 		whole = whole.with(hushed)

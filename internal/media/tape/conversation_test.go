@@ -33,6 +33,11 @@ func (s *sender) next(frame int, payloadType uint8, size int) packet.RTP {
 
 // converse records five seconds, in which the callee always speaks, and returns the recording with its sound.
 func converse(t *testing.T, caller func(frame int, from *sender, said func(packet.RTP))) (recording.Recording, []byte) {
+	return converseUnless(t, func(int) bool { return false }, caller)
+}
+
+// converseUnless loses some of the callee's frames.
+func converseUnless(t *testing.T, lost func(frame int) bool, caller func(frame int, from *sender, said func(packet.RTP))) (recording.Recording, []byte) {
 	draft, files := recording.Draft{Heading: recording.Heading{At: media.InstantOf(time.Now())}}, &store{}
 	recorder := NewRecorder(t.Context(), files, slog.New(slog.DiscardHandler))
 	c := recorder.Converse(&media.Spec{Track: media.Track{File: "f", From: draft.At}}, 1)
@@ -40,7 +45,9 @@ func converse(t *testing.T, caller func(frame int, from *sender, said func(packe
 	for frame := range 250 {
 		time.Sleep(packetTime)
 		caller(frame, near, c.Said)
-		c.Heard(far.next(frame, media.TypePCMU, frameSize))
+		if p := far.next(frame, media.TypePCMU, frameSize); !lost(frame) {
+			c.Heard(p)
+		}
 	}
 	draft.Mark(time.Now(), recording.Stopped)
 	c.Stop()
@@ -144,7 +151,7 @@ func BenchmarkConversation(b *testing.B) {
 			c.Said(p)
 			c.Heard(p)
 		}
-		c.turn()
+		c.turn(true)
 	}
 }
 
@@ -180,6 +187,28 @@ func TestSpeechThatIsMissingIsListed(t *testing.T) {
 			}
 			if lacks := int64(5000 - samples/8); lacks-made.Shown().LostMS >= 100 {
 				t.Errorf("seed %d lacks %d ms, and lists %v", seed, lacks, made.Shown().Gaps)
+			}
+		})
+	}
+}
+
+func TestSpeechThatBeginsInAnOutageAfterComfortNoiseIsListed(t *testing.T) {
+	for _, speaks := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			cut := func(frame int) bool { return frame >= 20 && frame < 230 }
+			made, audio := converseUnless(t, cut, func(frame int, near *sender, said func(packet.RTP)) {
+				switch {
+				case frame == 10:
+					said(near.next(frame, typeComfortNoise, 1))
+				case frame < 10 || frame >= 230:
+					said(near.next(frame, media.TypePCMU, frameSize))
+				case speaks && frame >= 100:
+					near.next(frame, media.TypePCMU, frameSize)
+				}
+			})
+			// The callee's gap would hide the caller's in the list.
+			if listed := audio[media.Channels*100*frameSize] == media.Absent; listed != speaks {
+				t.Errorf("the gaps are %v", made.Gaps)
 			}
 		})
 	}

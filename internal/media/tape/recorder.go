@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/panics"
 	"stayline/internal/media"
 )
@@ -23,7 +25,9 @@ const (
 	maxUnstored = 128 << 20
 	// A chunk counts as leastWeight or more, for its goroutine.
 	leastWeight = 4 << 10
-	retryTime   = 200 * time.Millisecond
+	retryTime   = 500 * time.Millisecond
+	// Of the chunks that have failed, the oldest retriesAtOnce are tried again. Others may pass one in mostPassed of its tries.
+	retriesAtOnce, mostPassed = 16, 60
 	// lastChance is how long the chunks of a relay that is closing are still offered.
 	lastChance = 300 * time.Millisecond
 )
@@ -48,6 +52,8 @@ type Recorder struct {
 	running, storing context.Context
 
 	unstored *semaphore.Weighted
+	retrying *semaphore.Weighted
+	taken    atomic.Uint64       // Counts the chunks of audio that are stored.
 	decoders *semaphore.Weighted // Keeps decoding to a quarter of the cores.
 }
 
@@ -56,7 +62,7 @@ func NewRecorder(ctx context.Context, files media.Files, log *slog.Logger) *Reco
 	storing, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastChance, stop) })
 	return &Recorder{
-		files: files, log: log, running: ctx, storing: storing,
+		files: files, log: log, running: ctx, storing: storing, retrying: semaphore.NewWeighted(retriesAtOnce),
 		unstored: semaphore.NewWeighted(maxUnstored), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 	}
 }
@@ -75,7 +81,7 @@ func (r *Recorder) warn(file string, err error) {
 	r.log.Warn("some of a recording could not be stored", "file", file, "error", err)
 }
 
-// store offers a chunk until StoreTime has passed, and then calls done. It does not block.
+// store offers a chunk until it is taken, and then calls done. It does not block.
 func (r *Recorder) store(chunk media.Chunk, done func(error)) {
 	weight := int64(max(len(chunk.Audio), leastWeight))
 	switch {
@@ -91,20 +97,36 @@ func (r *Recorder) store(chunk media.Chunk, done func(error)) {
 	}
 }
 
+// put outlasts any fault of the store. It gives up only a chunk that keeps failing while others are taken.
 func (r *Recorder) put(chunk media.Chunk) error {
-	ctx, cancel := context.WithTimeout(r.storing, media.StoreTime)
-	defer cancel()
-	for {
-		err := r.files.Put(ctx, chunk)
-		if err == nil {
-			return nil
+	if len(chunk.Audio) == 0 && r.retrying.Acquire(r.storing, retriesAtOnce) == nil { // It must not pass the sound from before a pause.
+		r.retrying.Release(retriesAtOnce)
+	}
+	err := r.offer(chunk)
+	if err == nil || r.retrying.Acquire(r.storing, 1) != nil {
+		return err
+	}
+	defer r.retrying.Release(1)
+	for passed := 0; err != nil && passed < mostPassed; {
+		before := r.taken.Load()
+		if err = r.offer(chunk); err != nil && !clock.Pause(r.storing, retryTime) {
+			break
 		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(retryTime):
+		if r.taken.Load() != before {
+			passed++
 		}
 	}
+	return err
+}
+
+func (r *Recorder) offer(chunk media.Chunk) error {
+	ctx, cancel := context.WithTimeout(r.storing, media.StoreTime)
+	defer cancel()
+	err := r.files.Put(ctx, chunk)
+	if err == nil && len(chunk.Audio) > 0 {
+		r.taken.Add(1)
+	}
+	return err
 }
 
 // markEnd stores an end mark. Without one the recording is finished later, so a failure costs nothing else.

@@ -27,9 +27,9 @@ const frameSize = 160
 // store takes chunks unless it is full or hung.
 type store struct {
 	media.Files
-	full, hung    atomic.Bool
-	mu            sync.Mutex
-	chunks, marks []media.Chunk
+	full, hung, refusesFirst atomic.Bool
+	mu                       sync.Mutex
+	chunks, marks            []media.Chunk
 }
 
 func (s *store) Put(ctx context.Context, chunk media.Chunk) error {
@@ -37,7 +37,7 @@ func (s *store) Put(ctx context.Context, chunk media.Chunk) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	if s.full.Load() {
+	if s.full.Load() || s.refusesFirst.Load() && chunk.Offset == 0 {
 		return errors.New("full")
 	}
 	s.mu.Lock()
@@ -188,9 +188,28 @@ func TestDoneWaitsForTheStoreAndOwnsToWhatItLost(t *testing.T) {
 		s = record(t)
 		s.hung.Store(true)
 		s.talk(0, 100, 1, 0)
+		time.AfterFunc(time.Hour, func() { s.hung.Store(false) })
+		if taped := s.finished(); taped.Stored != 2*time.Second || taped.Lost != 0 {
+			t.Errorf("a store that hung for an hour: %+v", taped)
+		}
+
+		s = record(t)
+		s.recorder.unstored.TryAcquire(maxUnstored)
+		s.talk(0, 100, 1, 0)
 		began = time.Now()
 		if taped := s.finished(); time.Since(began) > media.StoreTime || taped.Stored != 0 || taped.Lost != 2*time.Second {
-			t.Errorf("a hung store: %+v after %v", taped, time.Since(began))
+			t.Errorf("no room to wait: %+v after %v", taped, time.Since(began))
+		}
+	})
+}
+
+func TestAChunkThatIsAlwaysRefusedIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := record(t)
+		s.refusesFirst.Store(true)
+		s.talk(0, 3000, 1, 0)
+		if taped := s.finished(); taped.Lost == 0 || taped.Lost > media.ChunkTime {
+			t.Errorf("%+v", taped)
 		}
 	})
 }

@@ -1,16 +1,21 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"stayline/internal/base/nettest"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
+	"stayline/internal/records/backup"
 )
 
 // changer makes changes among so few names that they often meet.
@@ -110,6 +115,48 @@ func TestAfterAnyChangesABackupRestoresAStateThatTheClusterHad(t *testing.T) {
 			}
 			if accepted := len(slices.DeleteFunc(effects, func(changed bool) bool { return !changed })); accepted < 15 {
 				t.Errorf("only %d changes did anything", accepted)
+			}
+		})
+	}
+}
+
+// The provisioning is read at one moment, and the notes after it.
+func TestABackupDuringChangesHasOneProvisioningAndEveryNoteThatStayed(t *testing.T) {
+	parts := func(h *harness) []string { return strings.Split(h.holdings(), "\n"+notes.TenantPrefix) }
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			h, c := newOffice(t), changer{rand.New(rand.NewPCG(seed, 1))}
+			var states [][]string
+			change := func() {
+				_, _ = h.client.Change(h.Context(), c.change()) // Many are refused.
+				states = append(states, parts(h))
+				h.greet(c.tenant(), c.extension(), 1)
+				states = append(states, parts(h))
+			}
+			for range 30 {
+				change()
+			}
+			states = states[len(states)-1:]
+			path, saved := filepath.Join(t.TempDir(), "backup"), make(chan error, 1)
+			go func() {
+				_, err := backup.Save(t.Context(), h.client, path, true, nil)
+				saved <- err
+			}()
+			for len(saved) == 0 {
+				change()
+			}
+			fresh := newEmptyHarness(t).upgraded()
+			nettest.Must(t, errors.Join(<-saved, fresh.restore(path)))
+			restored := parts(fresh)
+			for _, part := range restored {
+				if !slices.ContainsFunc(states, func(state []string) bool { return slices.Contains(state, part) }) {
+					t.Errorf("the cluster never had %s", part)
+				}
+			}
+			for _, part := range states[0] {
+				if !slices.Contains(restored, part) && !slices.ContainsFunc(states, func(state []string) bool { return !slices.Contains(state, part) }) {
+					t.Errorf("the backup lacks %s", part)
+				}
 			}
 		})
 	}

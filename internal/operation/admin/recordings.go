@@ -170,7 +170,7 @@ func (s *recordingsAPI) checkRoom(ctx context.Context, to OrderTo) error {
 	if notes.Count(used.Value(key)) >= tenant.RecordingQuota() {
 		return refuse(http.StatusInsufficientStorage, "the recordings of %s fill its recording_mb; delete some first", tenant.Name)
 	}
-	refusing, unread := s.Find(ctx, notes.Named(sounds.UnavailableKey))
+	refusing, unread := s.Find(ctx, notes.Named(sounds.NoRecordingKey(s.upgrade.peers.View().Level)))
 	if len(refusing.Notes) > 0 {
 		return voicemailRefusal(voicemail.ErrUnavailable)
 	}

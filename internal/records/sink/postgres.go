@@ -68,6 +68,7 @@ type Postgres struct {
 	conn     *pgx.Conn // nil until the first delivery, and after a failure.
 	rows     int       // Of the next transaction.
 	patience time.Duration
+	grewAt   time.Duration // What the last smaller transaction took.
 }
 
 // NewPostgres takes a connection URL. It does not connect yet.
@@ -120,17 +121,18 @@ func (p *Postgres) Deliver(ctx context.Context, batch []records.Record) error {
 	}
 }
 
-// adapt makes a transaction smaller only if it failed, since its cost may not depend on its size.
+// adapt makes a transaction smaller only if it failed, and larger while it is quick or its cost does not depend on its size.
 func (p *Postgres) adapt(rows int, took time.Duration, err error) {
 	switch {
 	case err == nil:
-		if p.patience = min(max(3*took, leastPatience), mostPatience); rows == p.rows && took < mostPatience/2 {
-			p.rows = min(rows+rows/2+1, mostRows)
+		if p.patience = min(max(3*took, leastPatience), mostPatience); rows == p.rows && (took < mostPatience/2 || took < p.grewAt+p.grewAt/10) {
+			p.rows, p.grewAt = min(rows+rows/2+1, mostRows), took
 		}
 	case took >= p.patience && p.patience < mostPatience:
 		p.patience = min(2*p.patience, mostPatience)
-	case p.conn != nil:
-		p.rows = max(p.rows/4, 1)
+	}
+	if err != nil && p.conn != nil {
+		p.rows, p.grewAt = max(p.rows/4, 1), mostPatience
 	}
 }
 

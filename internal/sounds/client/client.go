@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/sounds"
@@ -35,6 +36,8 @@ type Config struct {
 	Members func() []cluster.Member
 	// Alive reports whether a member has answered lately. It only decides who is asked first, and who is waited for.
 	Alive func(cluster.Member) bool
+	// Level returns the cluster's. Nil stands for the highest.
+	Level func() level.Level
 }
 
 // Client implements sounds.Store.
@@ -116,6 +119,9 @@ func (c *Client) Put(ctx context.Context, chunk media.Chunk) error {
 	id, ok := sounds.ParseID(chunk.File)
 	if !ok || !sounds.ChunkOf(chunk).Fits() {
 		return fmt.Errorf("%q at %d is no part of a recording", chunk.File, chunk.Offset)
+	}
+	if len(chunk.Audio) == 0 && c.Level != nil && c.Level() < level.Three { // That level added the end mark.
+		return nil
 	}
 	return write(ctx, c, c.lanes.appends, AskAppend, patience, Appending{id, sounds.ChunkOf(chunk)})
 }

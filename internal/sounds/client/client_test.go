@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
@@ -50,4 +51,14 @@ func TestDownloadsThatWaitForS3HoldUpNoMessage(t *testing.T) {
 		<-waits
 	}
 	nettest.Must(t, c.Put(t.Context(), media.Chunk{File: "0123456789abcdef01234567-0", Audio: []byte{1}}))
+}
+
+func TestNoEndMarkIsStoredBelowLevelThree(t *testing.T) {
+	for _, reached := range []level.Level{level.Two, level.Three} {
+		asked := false
+		c := &Client{Config: Config{Level: func() level.Level { return reached }, Members: func() []cluster.Member { asked = true; return nil }}}
+		if _ = c.Put(t.Context(), media.Chunk{File: "0123456789abcdef01234567-0"}); asked != (reached == level.Three) {
+			t.Errorf("at level %d, it is offered: %t", reached, asked)
+		}
+	}
 }

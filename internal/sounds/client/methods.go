@@ -86,4 +86,6 @@ type Standing struct {
 	Takes bool `cbor:"1,keyasint,omitempty" level:"2"`
 	// Whole says that it has checked its files for the removal, and holds each that any live member does.
 	Whole bool `cbor:"2,keyasint,omitempty" level:"2"`
+	// Unfit says that its disk is full or fails, and is not only slow.
+	Unfit bool `cbor:"3,keyasint,omitempty" level:"3"`
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stayline/internal/base/chore"
+	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
@@ -148,6 +149,9 @@ func (w *watcher) round(ctx context.Context) error {
 	if w.short++; w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return s.Takes }) {
 		w.short = 0
 	}
+	if err := w.noteFull(ctx); err != nil {
+		return err
+	}
 	note := notes.Note{Key: sounds.UnavailableKey}
 	switch {
 	case w.short >= refuseAfter && !refusing:
@@ -159,6 +163,18 @@ func (w *watcher) round(ctx context.Context) error {
 		return nil
 	}
 	return w.commit(ctx, []notes.Txn{{Put: []notes.Note{note}}}) // The next round undoes a late repeat.
+}
+
+// noteFull keeps sounds.FullKey.
+func (w *watcher) noteFull(ctx context.Context) error {
+	full := w.short >= refuseAfter && w.reached(level.Three) && !w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return !s.Unfit })
+	note := notes.Note{Key: sounds.FullKey}
+	if full == w.hasNotes(sounds.FullKey) {
+		return nil
+	} else if full {
+		note.Value = []byte{1}
+	}
+	return w.commit(ctx, []notes.Txn{{Put: []notes.Note{note}}})
 }
 
 func (w *watcher) show(refusing bool) {

@@ -156,12 +156,17 @@ func (k *Keeper) Serve(mux *http.ServeMux) {
 	client.AskStanding.Serve(mux, func(_ context.Context, asked client.Inquiry) (client.Standing, error) {
 		checked, passed := k.checks.passedFor(asked.Removal)
 		whole := passed && k.standing.wholeSince(k.open.Load(), checked) && *k.gathered.Load() == occasion{k.membership(), checked}
-		return client.Standing{Takes: k.health.problem() == nil, Whole: whole}, nil
+		problem := k.health.problem()
+		unfit := problem != nil && !errors.Is(problem, errHung) && !errors.Is(problem, errNotOpen) && k.reached(level.Three)
+		return client.Standing{Takes: problem == nil, Whole: whole, Unfit: unfit}, nil
 	})
 }
 
 func inFolder[R, A any](k *Keeper, answer func(context.Context, *opened, R) (A, error)) func(context.Context, R) (A, error) {
 	return func(ctx context.Context, request R) (none A, _ error) {
+		for began := time.Now(); k.open.Load() == nil && errors.Is(k.health.problem(), errNotOpen) && time.Since(began) < 2*stallTime; {
+			time.Sleep(roundEvery / 10) // The member has just started.
+		}
 		folder := k.open.Load()
 		if folder == nil {
 			return none, errNotOpen

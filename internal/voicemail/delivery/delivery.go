@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config) {
 		{Name: "voicemail_mail", Every: pollEvery, Do: (&mailer{cfg}).sender(&tasks).round},
 		{Name: "recording_webhook", Every: pollEvery, Do: cfg.hooks(&tasks).round},
 		{Name: "events_expire", Every: expireEvery, Do: cfg.forget},
-		{Name: "voicemail_expire", Every: time.Second, Do: (&expirer{Config: cfg}).round},
+		{Name: "voicemail_expire", Every: time.Second, Do: (&expirer{Config: cfg, relit: map[mailbox.Box]bool{}}).round},
 	} {
 		round := task.Do
 		task.Do = func(ctx context.Context) error {

@@ -59,7 +59,7 @@ func (d *deliverer) round(ctx context.Context) error {
 		}
 		since := cmp.Or(d.ended[draft.ID], time.Now())
 		if ended[draft.ID] = since; d.Leads() || time.Since(since) > leadersTurn {
-			d.begin(ctx, draft, since)
+			d.begin(ctx, draft)
 		}
 	}
 	d.ended = ended
@@ -89,20 +89,19 @@ func (d *deliverer) report() (failure error) {
 type anyDraft struct {
 	ID         sounds.ID
 	uploadedAt time.Time // Zero if its sound comes from a call.
-	// close is told when the call was seen to have ended.
-	close func(ctx context.Context, since time.Time) error
+	close      func(ctx context.Context) error
 }
 
 func (d *deliverer) read(note notes.Note) anyDraft {
 	id, _ := sounds.ParseID(strings.TrimPrefix(note.Key, sounds.DraftPrefix))
 	if recording.IsDraft(note) {
-		return anyDraft{ID: id, close: func(ctx context.Context, since time.Time) error { return d.finish(ctx, note.Key, since) }}
+		return anyDraft{ID: id, close: func(ctx context.Context) error { return d.finish(ctx, note.Key) }}
 	}
 	draft := mailbox.ReadDraft(note)
 	if draft == nil {
-		return anyDraft{ID: id, close: func(context.Context, time.Time) error { return unreadable(note.Key) }}
+		return anyDraft{ID: id, close: func(context.Context) error { return unreadable(note.Key) }}
 	}
-	read := anyDraft{ID: id, close: func(ctx context.Context, since time.Time) error { return d.close(ctx, *draft, since) }}
+	read := anyDraft{ID: id, close: func(ctx context.Context) error { return d.close(ctx, *draft) }}
 	if draft.Upload {
 		read.uploadedAt = draft.At
 	}
@@ -121,7 +120,7 @@ func (d *deliverer) abandoned(draft anyDraft) (gone bool) {
 	return gone
 }
 
-func (d *deliverer) begin(ctx context.Context, draft anyDraft, since time.Time) {
+func (d *deliverer) begin(ctx context.Context, draft anyDraft) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closing[draft.ID] || len(d.closing) == draftsAtOnce {
@@ -129,7 +128,7 @@ func (d *deliverer) begin(ctx context.Context, draft anyDraft, since time.Time) 
 	}
 	d.closing[draft.ID] = true
 	d.tasks.Go(func() {
-		err := d.guard(func() error { return draft.close(ctx, since) })
+		err := d.guard(func() error { return draft.close(ctx) })
 		if err != nil {
 			clock.Pause(ctx, settleTime)
 		}
@@ -140,12 +139,12 @@ func (d *deliverer) begin(ctx context.Context, draft anyDraft, since time.Time) 
 	})
 }
 
-func (d *deliverer) close(ctx context.Context, draft mailbox.Draft, since time.Time) error {
+func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
 	var file sounds.File
 	if !draft.Greeting && !draft.Upload {
 		var err error
 		ended := func(chunks []sounds.Chunk) bool { return sounds.Ended(chunks, 0) }
-		file, err = d.seal(ctx, material{draft.ID, sounds.Join, ended, since})
+		file, err = d.seal(ctx, material{draft.ID, sounds.Join, ended})
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ const after = "\xff"
 type expirer struct {
 	Config
 	expiredAt time.Time
+	relit     map[mailbox.Box]bool
 	found     directory.Directory // The provisioning with which the member first led.
 }
 
@@ -73,6 +74,7 @@ func (e *expirer) tend(ctx context.Context, tenant notes.Tenant, due bool) error
 	settings, _ := dir.Tenant(tenant.Name)
 	e.checkQuota(ctx, tenant, settings)
 	return errors.Join(
+		e.relightClosed(ctx, tenant),
 		e.expire(ctx, tenant, func(t directory.Tenant) int { return t.MessageDays }, e.expiredMessages),
 		e.expire(ctx, tenant, func(t directory.Tenant) int { return t.RecordingDays }, e.expiredRecordings))
 }

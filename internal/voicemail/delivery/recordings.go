@@ -26,7 +26,7 @@ func (c Config) catalog() catalog.Catalog {
 }
 
 // finish makes the recording of a call that has ended. It reads the draft itself, since the call's last write has changed that.
-func (d *deliverer) finish(ctx context.Context, key string, since time.Time) error {
+func (d *deliverer) finish(ctx context.Context, key string) error {
 	page, err := d.Copy.Find(ctx, notes.Named(key))
 	if len(page.Notes) == 0 {
 		return err
@@ -44,7 +44,7 @@ func (d *deliverer) finish(ctx context.Context, key string, since time.Time) err
 	}
 	for _, id := range parts {
 		join := func(chunks []sounds.Chunk) []byte { return assembly.Join(id, chunks) }
-		if _, err := d.seal(ctx, material{id, join, ended, since}); err != nil {
+		if _, err := d.seal(ctx, material{id, join, ended}); err != nil {
 			return err
 		}
 		ended = nil

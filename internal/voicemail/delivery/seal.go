@@ -9,12 +9,8 @@ import (
 	"stayline/internal/sounds"
 )
 
-const (
-	// settleTime is how long a recording must stay the same after its call has ended. Its last chunk may be on the way.
-	settleTime = time.Second
-	// offerTime is how long after a call's end its server may still offer chunks.
-	offerTime = media.StoreTime + time.Second
-)
+// settleTime is how long a recording must stay the same after its call has ended. Its last chunk may be on the way.
+const settleTime = time.Second
 
 // material is how one file is made of its chunks.
 type material struct {
@@ -22,16 +18,25 @@ type material struct {
 	join func([]sounds.Chunk) []byte
 	// ended reports whether no more chunks are on the way. It is nil if that is known already.
 	ended func([]sounds.Chunk) bool
-	// since is when the call was seen to have ended.
-	since time.Time
 }
 
-// seal stores the file, once its chunks have ended and it has stayed the same for settleTime.
+// seal stores the file, once its chunks have ended and it has stayed the same for settleTime. A server offers chunks for as
+// long as the store fails. So one that leaves no end mark counts as dead only StoreTime after the store was seen to work.
 func (d *deliverer) seal(ctx context.Context, m material) (sounds.File, error) {
+	var worked time.Time
 	for seen := (sounds.File{}); ; {
-		file, sealed, err := d.sealIfFinal(ctx, m, seen)
-		if sealed || err != nil {
+		file, sealed, err := d.sealIfFinal(ctx, m, seen, worked.IsZero() || time.Since(worked) < media.StoreTime)
+		switch {
+		case sealed || err != nil:
 			return file, err
+		case file != seen:
+			worked = time.Time{}
+		case worked.IsZero():
+			trial := []byte{media.Quiet} // Nothing names it, so it goes with the draft.
+			if err := d.Mailboxes.Files.Save(ctx, sounds.NewFile(m.id, trial), trial); err != nil {
+				return file, err
+			}
+			worked = time.Now()
 		}
 		if seen = file; !clock.Pause(ctx, settleTime) {
 			return file, ctx.Err()
@@ -39,10 +44,9 @@ func (d *deliverer) seal(ctx context.Context, m material) (sounds.File, error) {
 	}
 }
 
-func (d *deliverer) sealIfFinal(ctx context.Context, m material, seen sounds.File) (file sounds.File, sealed bool, _ error) {
+func (d *deliverer) sealIfFinal(ctx context.Context, m material, seen sounds.File, offered bool) (file sounds.File, sealed bool, _ error) {
 	d.seals <- struct{}{}
 	defer func() { <-d.seals }()
-	offered := time.Since(m.since) < offerTime
 	chunks, err := d.Recordings.Chunks(ctx, m.id)
 	if err != nil {
 		return file, false, err

@@ -126,6 +126,11 @@ func (s State) SetGreeting(file *sounds.File) (txn notes.Txn) {
 	return txn
 }
 
+// Relight has the phones at the mailbox's extension told how their present one stands.
+func (b Box) Relight() notes.Txn {
+	return notes.Txn{Add: []notes.Addend{{Key: LampPrefix + b.key(""), N: 1}}}
+}
+
 func (b Box) use(txn *notes.Txn, bytes int) {
 	txn.Add = append(txn.Add, notes.Addend{Key: UsedKey(b.Tenant), N: int64(bytes)})
 }

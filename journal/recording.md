@@ -30,7 +30,7 @@ for suppressed silence: a test with a burst of 2 s kept 151 of 250 packets and l
 It is not proven that this was that run's cause. The lab's judge could also blame a file for packets that an agent had sent before the call was connected, and was mended too.
 
 A test of 300 random losses and bursts then found a second cause. After a key's packet the recorder took all that followed for suppressed silence, as after comfort noise. A loss of 1,880 ms was listed as 351.
-Now only comfort noise and a mute have that effect. Speech that begins in an outage, after comfort noise, is still listed only from the last turn before its packets return.
+Now only comfort noise and a mute have that effect. Speech that begins in an outage, after comfort noise, was at first listed only from the last turn before its packets returned. That has [been fixed](bugs/recording-hides-lost-speech.md).
 
 ## The draft is not a script's transaction
 

@@ -64,6 +64,11 @@ func (d *Draft) Assemble(now time.Time) *Assembly {
 	return a
 }
 
+// Length is that of the whole recording.
+func (a *Assembly) Length() time.Duration {
+	return time.Duration(a.recording.LengthMS) * time.Millisecond
+}
+
 // Parts returns those to be joined. The last comes first, since only its chunks may still be on the way.
 func (a *Assembly) Parts() (ids []sounds.ID) {
 	for part := range slices.Backward(a.parts) {

@@ -1,9 +1,17 @@
-# A webhook that serves one request at a time can still get its backlog slowly
+# A webhook that serves one request at a time could hang on a connection that we had given up
 
-**Open.** Rank 3. It has not been traced, and no fix has been tried.
+**Fixed.**
 
 **Who found it.** A rerun of the script of [an earlier bug](records-serial-webhook-starved.md).
 
-**How it showed.** On a crowded machine, 269 and 58 of 400 records had arrived after 60 s, none of them twice. A third run delivered all in 22 s, as one of ca0c8924 did in 21. The sender has not changed since that release.
+**How it showed.** On a crowded machine, 269 and 58 of 400 records had arrived after 60 s, none of them twice. With a receiver that takes 0.1 s or a little more, 2 of 8 runs showed it.
 
-**Test.** [The script](../../test/repro/records-serial-webhook-starved) shows it now and then.
+**Cause.** The receiver's listen queue was full, so it dropped a new connection's packets. Our kernel gave that connection up after 3 s without a reset, just as its handshake got through. `ss` showed the receiver waiting on it for a request, and so serving nobody.
+
+**Fix.** The sender resets such a connection itself. In 12 crowded runs with that slower receiver, none hung. Nine had all records within 60 s, and three had 383 or more.
+
+**What failed.** We first kept few requests in flight while their answers seemed to wait for each other. A request whose SYN is dropped makes the others look quick, so the queue overflowed all the same, and 11 of 12 crowded runs failed.
+
+**Test.** `TestAReceiverIsToldOfAConnectionThatIsGivenUp`, and [the script](../../test/repro/records-serial-webhook-starved).
+
+**Cost.** None.

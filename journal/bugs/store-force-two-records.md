@@ -10,4 +10,4 @@
 
 **Test.** `TestEveryMemberKeepsTheSameOfTwoRecordsOfACall`. The script is `test/repro/store-force-two-records`.
 
-**Cost.** A receiver can still get both under one id, since the forced member cannot know of the first.
+**Cost.** A receiver can still get both under one id, since the forced member cannot know of the first. [A later fix](store-force-strands-live-calls.md) sees to it that the true one comes first.

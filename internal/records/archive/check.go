@@ -64,6 +64,9 @@ func (d *database) damaged() error {
 // of the indexes would hold one transaction for hours, in which the journal could only grow.
 func (d *database) verify(ctx context.Context, between func(time.Duration) error) (err error) {
 	defer d.noteDamagedSchema(&err)
+	if last, _ := lastAddition(ctx, d.checker); last == mismatched { // What follows finds any other fault.
+		return errMismatched
+	}
 	var verdict string
 	if err := d.checker.QueryRowContext(ctx, `PRAGMA quick_check(1)`).Scan(&verdict); err != nil {
 		return err

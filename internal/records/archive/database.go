@@ -29,7 +29,7 @@ const (
 	mostRead = 8 << 20
 )
 
-const schema = `
+const schema = additionsSchema + `
 CREATE TABLE IF NOT EXISTS records (
 	id     TEXT NOT NULL UNIQUE,
 	rev    INTEGER NOT NULL, -- The serial.
@@ -88,6 +88,8 @@ type database struct {
 	writer, reader *sql.DB
 	// checker keeps no connection, and so no page in a cache.
 	checker *sql.DB
+	// filed is what additionsWithoutJournal found.
+	filed *int64
 
 	// held is nil until the file is known to be this cluster's. It may be ahead of the stored one by serials that wrote no record.
 	held   atomic.Pointer[holding]
@@ -129,7 +131,7 @@ func openDatabase(path string) (*database, error) {
 	if err == nil {
 		checker.SetMaxIdleConns(0)
 	}
-	return &database{path: path, writer: writer, reader: reader, checker: checker}, err
+	return &database{path: path, writer: writer, reader: reader, checker: checker, filed: additionsWithoutJournal(path)}, err
 }
 
 // close returns once nothing has the file open.
@@ -160,6 +162,9 @@ func (d *database) prepare(ctx context.Context) (file label, err error) {
 	}
 	if version > schemaVersion {
 		return file, fmt.Errorf("%s has format %d, but this build reads %d", d.path, version, schemaVersion)
+	}
+	if err := d.checkJournal(ctx); err != nil {
+		return file, err
 	}
 	if _, err := d.writer.ExecContext(ctx, schema); err != nil {
 		return file, err

@@ -43,7 +43,7 @@ func (d *database) add(ctx context.Context, rows []row, held holding) (err error
 			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
 		}
 	}
-	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?`, held.Fork, held.Serial); err != nil {
+	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?; `+countAddition, held.Fork, held.Serial); err != nil {
 		return err
 	}
 	if err := tx.Commit(); err != nil {

@@ -3,14 +3,12 @@ package sink
 import (
 	"errors"
 	"net/http"
-	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
 	"stayline/internal/records"
 	"stayline/internal/store/memory"
@@ -38,42 +36,6 @@ func TestAReceiverWithAFullQueueIsNotTakenForUnreachable(t *testing.T) {
 			w.client.Transport = &crowded{drops: drops}
 			if err := w.Deliver(t.Context(), []records.Record{{ID: "a"}, {ID: "b"}, {ID: "c"}}); !errors.Is(err, want) {
 				t.Errorf("with %d drops: got %v, want %v", drops, err, want)
-			}
-		})
-	}
-}
-
-// workers takes 50 ms for a request, and closes each connection.
-type workers struct {
-	busy          chan struct{}
-	waiting, most atomic.Int32
-}
-
-func (w *workers) RoundTrip(*http.Request) (*http.Response, error) {
-	if n := w.waiting.Add(1); n > w.most.Load() {
-		w.most.Store(n)
-	}
-	defer w.waiting.Add(-1)
-	w.busy <- struct{}{}
-	time.Sleep(50 * time.Millisecond)
-	<-w.busy
-	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody, Close: true}, nil
-}
-
-func TestAReceiverIsSentOnlyAsManyAtOnceAsItServes(t *testing.T) {
-	for _, atOnce := range []int{1, webhookParallel} {
-		synctest.Test(t, func(t *testing.T) {
-			w, err := NewWebhook(t.Context(), "http://receiver.test", "a secret that is long enough", memory.New())
-			nettest.Must(t, err)
-			receiver, batch := &workers{busy: make(chan struct{}, atOnce)}, make([]records.Record, 400)
-			for i := range batch {
-				batch[i].ID = ident.CallID(strconv.Itoa(i))
-			}
-			w.client.Transport = receiver
-			nettest.Must(t, w.Deliver(t.Context(), batch))
-			const listenQueue = 5
-			if most := int(receiver.most.Load()); most < atOnce/2 || most > atOnce+listenQueue {
-				t.Errorf("a receiver that serves %d at once was sent %d", atOnce, most)
 			}
 		})
 	}

@@ -42,7 +42,6 @@ type Webhook struct {
 	secret string
 	client http.Client
 	store  store.Client
-	window *window
 	// refusedBytes is the size of the records that are set aside.
 	refusedBytes atomic.Int64
 	// answeredAt is when the receiver last answered in this batch.
@@ -63,8 +62,8 @@ func NewWebhook(ctx context.Context, url, secret string, client store.Client) (*
 	if len(secret) < webhook.MinSecret {
 		return nil, fmt.Errorf("a webhook's secret has at least %d characters; `openssl rand -hex 32` makes one", webhook.MinSecret)
 	}
-	w := &Webhook{url: url, secret: secret, store: client, window: newWindow(), taken: map[ident.CallID]bool{}, refusals: map[ident.CallID]int{}, client: http.Client{
-		Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: webhookParallel, IdleConnTimeout: time.Minute},
+	w := &Webhook{url: url, secret: secret, store: client, taken: map[ident.CallID]bool{}, refusals: map[ident.CallID]int{}, client: http.Client{
+		Transport: &http.Transport{DialContext: dialWebhook, MaxIdleConnsPerHost: webhookParallel, IdleConnTimeout: time.Minute},
 		Timeout:   webhookPatience,
 		// Following one would turn the POST into a GET, whose success would pass for a delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -146,9 +145,8 @@ func (w *Webhook) keepOnly(batch []records.Record) {
 
 // postAll is postOnce for each record, several at a time. The last goes alone, so that it overtakes none.
 func (w *Webhook) postAll(ctx context.Context, batch []records.Record) ([]refusal, error) {
-	var posts errgroup.Group
-	failed, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
+	posts, failed := errgroup.WithContext(ctx)
+	posts.SetLimit(webhookParallel)
 	refused := make([]refusal, len(batch))
 	var earlier sync.WaitGroup
 	for i, record := range batch {
@@ -156,17 +154,13 @@ func (w *Webhook) postAll(ctx context.Context, batch []records.Record) ([]refusa
 			earlier.Wait()
 		}
 		earlier.Add(1)
-		w.window.enter()
 		posts.Go(func() (err error) {
-			defer w.window.leave()
 			defer earlier.Done()
 			// After a failure no more are started, but those under way finish: cancelling them would only repeat them.
 			if failed.Err() != nil {
-				return context.Cause(failed)
+				return failed.Err()
 			}
-			if refused[i], err = w.postOnce(ctx, record); err != nil {
-				fail(err) // Before the window lets the next one go.
-			}
+			refused[i], err = w.postOnce(ctx, record)
 			return err
 		})
 	}
@@ -254,14 +248,12 @@ func (w *Webhook) post(ctx context.Context, record records.Record) error {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	webhook.Sign(request.Header, w.secret, string(record.ID), body)
-	began := time.Now()
 	response, err := w.client.Do(request)
 	if err != nil {
 		return errors.Unwrap(err) // Without the URL, which may hold a credential.
 	}
 	defer response.Body.Close()
 	w.answeredAt.Store(new(time.Now()))
-	w.window.answered(time.Since(began), response.Close)
 	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // So that the connection can be used again.
 	if response.StatusCode/100 != 2 {
 		return refusal(response.StatusCode)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,6 +11,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/durable"
@@ -26,6 +30,7 @@ const (
 	frameHeader = len(marker) + 8
 	// maxChunksBytes leaves room for chunks that came twice.
 	maxChunksBytes = 2 * sounds.MaxSamples
+	syncsAtOnce    = 64
 )
 
 func (f *Folder) chunksDir() string { return filepath.Join(f.dir, "chunks") }
@@ -152,7 +157,7 @@ func (f *Folder) RemoveChunks(id sounds.ID, fate Fate) error {
 	return f.dispose(f.chunksPath(id), fate)
 }
 
-// SyncChunks syncs what has been appended, one recording at a time, for as long as rest agrees after each.
+// SyncChunks syncs what has been appended, some recordings at a time, for as long as rest agrees after each. They share the disk's flushes.
 func (f *Folder) SyncChunks(rest func() bool) error {
 	f.mu.Lock()
 	ids := f.unsynced
@@ -162,11 +167,17 @@ func (f *Folder) SyncChunks(rest func() bool) error {
 		return nil
 	}
 	failure := durable.Sync(f.chunksDir())
-	for id := range ids {
-		if err := durable.Sync(f.chunksPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			failure = err
+	for some := range slices.Chunk(slices.Collect(maps.Keys(ids)), syncsAtOnce) {
+		var syncs errgroup.Group
+		for _, id := range some {
+			syncs.Go(func() error {
+				if err := durable.Sync(f.chunksPath(id)); !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+				return nil
+			})
 		}
-		if !rest() {
+		if failure = cmp.Or(failure, syncs.Wait()); !rest() {
 			break
 		}
 	}

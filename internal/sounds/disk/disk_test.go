@@ -132,3 +132,13 @@ func TestChunksWaitsForAnAppendThatTheDiskHolds(t *testing.T) {
 		}
 	})
 }
+
+func TestTheChunksOfManyCallsAreSyncedInFewTurns(t *testing.T) {
+	f, turns := open(t, t.TempDir(), 1), 0
+	for take := range uint32(100) {
+		nettest.Must(t, f.Append(t.Context(), sounds.ID{Call: id.Call, Take: take}, sounds.Chunk{Audio: []byte{1}}))
+	}
+	if err := f.SyncChunks(func() bool { turns++; return true }); err != nil || turns > 4 {
+		t.Errorf("it took %d turns: %v", turns, err)
+	}
+}

@@ -25,6 +25,8 @@ const (
 	overdueTime = 30 * time.Second
 	// draftsAtOnce and sealsAtOnce bound the drafts in hand, and those of them whose sound is in memory.
 	draftsAtOnce, sealsAtOnce = 256, 8
+	// Fewer of those of over longTime are read at once, since on a slow link they would all run out of time together.
+	longAtOnce, longTime = 1, 10 * time.Minute
 )
 
 const undelivered trouble.Kind = "messages_undelivered"
@@ -32,9 +34,9 @@ const undelivered trouble.Kind = "messages_undelivered"
 // deliverer closes the drafts whose calls have ended.
 type deliverer struct {
 	Config
-	tasks *sync.WaitGroup
-	ended map[sounds.ID]time.Time // When each was first seen so.
-	seals chan struct{}
+	tasks            *sync.WaitGroup
+	ended            map[sounds.ID]time.Time // When each was first seen so.
+	seals, longSeals chan struct{}
 
 	// cramped is held while a recording of several parts is finished on full disks.
 	cramped sync.Mutex
@@ -46,6 +48,7 @@ type deliverer struct {
 
 func (d *deliverer) round(ctx context.Context) error {
 	if d.seals == nil {
+		d.longSeals = make(chan struct{}, longAtOnce)
 		d.seals, d.closing, d.failures = make(chan struct{}, sealsAtOnce), map[sounds.ID]bool{}, map[sounds.ID]error{}
 	}
 	ended := map[sounds.ID]time.Time{}
@@ -144,7 +147,7 @@ func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
 	if !draft.Greeting && !draft.Upload {
 		var err error
 		ended := func(chunks []sounds.Chunk) bool { return sounds.Ended(chunks, 0) }
-		file, err = d.seal(ctx, material{draft.ID, sounds.Join, ended})
+		file, err = d.seal(ctx, material{id: draft.ID, join: sounds.Join, ended: ended})
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ type material struct {
 	join func([]sounds.Chunk) []byte
 	// ended reports whether no more chunks are on the way. It is nil if that is known already.
 	ended func([]sounds.Chunk) bool
+	long  bool
 }
 
 // seal stores the file, once its chunks have ended and it has stayed the same for settleTime. A server offers chunks for as
@@ -45,6 +46,10 @@ func (d *deliverer) seal(ctx context.Context, m material) (sounds.File, error) {
 }
 
 func (d *deliverer) sealIfFinal(ctx context.Context, m material, seen sounds.File, offered bool) (file sounds.File, sealed bool, _ error) {
+	if m.long {
+		d.longSeals <- struct{}{}
+		defer func() { <-d.longSeals }()
+	}
 	d.seals <- struct{}{}
 	defer func() { <-d.seals }()
 	chunks, err := d.Recordings.Chunks(ctx, m.id)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"strings"
 	"time"
@@ -82,7 +83,7 @@ func (s *Sender) send(ctx context.Context, to string, m mailbox.Message, audio [
 	}
 	ctx, cancel := context.WithTimeout(ctx, sessionTime)
 	defer cancel()
-	client, err := s.client(ctx)
+	client, err := s.client(ctx, letter.GetFrom()[0].Address+letter.GetTo()[0].Address)
 	if err != nil {
 		return err
 	}
@@ -102,7 +103,7 @@ func (s *Sender) send(ctx context.Context, to string, m mailbox.Message, audio [
 }
 
 // client makes a connection that ends with ctx.
-func (s *Sender) client(ctx context.Context) (*mail.Client, error) {
+func (s *Sender) client(ctx context.Context, addresses string) (client *mail.Client, _ error) {
 	port, policy, dial := uint16(587), mail.TLSMandatory, new(net.Dialer).DialContext
 	switch s.settings.TLS {
 	case config.MailImplicit:
@@ -110,21 +111,38 @@ func (s *Sender) client(ctx context.Context) (*mail.Client, error) {
 	case config.MailPlain:
 		port, policy = 25, mail.NoTLS
 	}
+	address := net.JoinHostPort(strings.Trim(s.settings.Host, "[]"), fmt.Sprint(cmp.Or(s.settings.Port, port)))
 	options := []mail.Option{
-		mail.WithPort(int(cmp.Or(s.settings.Port, port))), mail.WithTLSPolicy(policy), mail.WithTLSConfig(s.tls), mail.WithTimeout(stepTime),
-		mail.WithDialContextFunc(func(dialling context.Context, network, address string) (net.Conn, error) {
+		mail.WithTLSPolicy(policy), mail.WithTLSConfig(s.tls), mail.WithTimeout(stepTime),
+		mail.WithDialContextFunc(func(dialling context.Context, network, _ string) (net.Conn, error) {
 			conn, err := dial(dialling, network, address)
 			if err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })
+				err = mail.WithHELO(ownName(conn))(client)
 			}
 			return conn, err
 		}),
+	}
+	if !strings.ContainsFunc(addresses, func(r rune) bool { return r > unicode.MaxASCII }) { // RFC 6531 §3.4.
+		options = append(options, mail.WithoutSMTPUTF8())
 	}
 	if s.settings.User != "" {
 		options = append(options, mail.WithSMTPAuth(mail.SMTPAuthAutoDiscover), mail.WithUsername(s.settings.User), mail.WithPassword(s.password),
 			mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin))
 	}
 	return mail.NewClient(s.settings.Host, options...)
+}
+
+// ownName is the machine's full name, or else an address literal (RFC 5321 §4.1.4).
+func ownName(conn net.Conn) string {
+	if name, _ := os.Hostname(); strings.Contains(name, ".") {
+		return name
+	}
+	local, _ := netip.ParseAddrPort(conn.LocalAddr().String()) // It is a TCP connection.
+	if local.Addr().Is6() {
+		return fmt.Sprintf("[IPv6:%v]", local.Addr().WithZone(""))
+	}
+	return fmt.Sprintf("[%v]", local.Addr())
 }
 
 func (s *Sender) compose(to string, m mailbox.Message, audio []byte) (*mail.Msg, error) {

@@ -86,7 +86,7 @@ func TestACallersNameStaysText(t *testing.T) {
 	}
 }
 
-// serveSmallMails is a relay that takes none of over 10 kB.
+// serveSmallMails is a strict relay that takes none of over 10 kB.
 func serveSmallMails(listener net.Listener, taken chan<- string) {
 	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 		go func() {
@@ -97,6 +97,10 @@ func serveSmallMails(listener net.Listener, taken chan<- string) {
 				switch reply = "250 ok"; {
 				case err != nil:
 					return
+				case strings.HasSuffix(line, " SMTPUTF8"), (line[:4] == "EHLO" || line[:4] == "HELO") && !strings.ContainsAny(line, ".["):
+					reply = "504 no"
+				case line[:4] == "EHLO":
+					reply = "250-relay\r\n250 SMTPUTF8"
 				case line == "QUIT":
 					reply = "221 bye"
 				case line == "DATA" && text.PrintfLine("354 go on") == nil:
@@ -122,4 +126,15 @@ func TestAMailThatIsTooLargeForTheServerGoesWithoutItsSound(t *testing.T) {
 	if mail := <-taken; !strings.Contains(mail, "not attached") || len(taken) > 0 {
 		t.Errorf("it has taken %q, and %d more", mail, len(taken))
 	}
+}
+
+func TestAStrictRelayAtAnIPv6AddressTakesTheMail(t *testing.T) {
+	listener, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		nettest.Lacks(t, "loopback has no IPv6: %v", err)
+	}
+	defer listener.Close()
+	go serveSmallMails(listener, make(chan string, 1))
+	port := listener.Addr().(*net.TCPAddr).AddrPort().Port()
+	nettest.Must(t, send(t.Context(), config.Mail{Host: "::1", Port: port, TLS: config.MailPlain, From: "Zoë <voicemail@pbx.example>"}, ""))
 }

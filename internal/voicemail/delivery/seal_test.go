@@ -1,0 +1,39 @@
+package delivery
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"stayline/internal/sounds"
+)
+
+// slowLink carries the chunks of two long recordings in time.
+type slowLink struct{ reading atomic.Int32 }
+
+func (l *slowLink) Chunks(context.Context, sounds.ID) ([]sounds.Chunk, error) {
+	l.reading.Add(1)
+	defer l.reading.Add(-1)
+	if time.Sleep(time.Second); l.reading.Load() > 2 {
+		return nil, context.DeadlineExceeded
+	}
+	return nil, nil
+}
+
+func TestLongRecordingsThatEndTogetherAreFinishedOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &deliverer{Config: Config{Recordings: &slowLink{}}, seals: make(chan struct{}, sealsAtOnce), longSeals: make(chan struct{}, longAtOnce)}
+		var all sync.WaitGroup
+		for range sealsAtOnce {
+			all.Go(func() {
+				if _, err := d.seal(t.Context(), material{join: sounds.Join, long: true}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
+	})
+}

@@ -1,0 +1,27 @@
+# What came of the leads on records, sound and backups
+
+| The fault | What was done | Result |
+|---|---|---|
+| After a force, the ledger has calls of a server that the root never knew. | Ran `TestTheOwnerOfACallIsListedAgainAfterTheLogsHaveParted`. | Fixed before |
+| After a force, answered calls lack a record, a receiver keeps a wrong bill, or an uncommitted record replaces a true one. | A script and three tests | [Fixed](bugs/store-force-strands-live-calls.md), as far as a fix can go |
+| An archive lies beside a journal from another time. | A seeded test | Real, and [fixed](bugs/archive-beside-another-journal.md) |
+| A recording lacks speech and lists no gap. | A lab run and two tests | [Fixed](bugs/recording-hides-lost-speech.md) |
+| Disks that hang for over 10 s cost sound. | The soak of sound | [Fixed](bugs/slow-disks-shorten-sound.md) |
+| Calls go unrecorded past the quota, or in G.722. | Read | Not changed. The first is what the quota asks for, and the second needs a new decoder. Both are reported. |
+| Sealing does not compare with what was stored. | The soak of sound, with empty, old and damaged disks | No file lacked a packet. |
+| A closed mailbox's lamp, music under a lock, a database that slows, end marks below level 3, a restore just after founding, slow syncs of chunks, long recordings on a slow link | A test each | [Fixed](bugs/smaller-leads-on-sound-and-records.md) |
+| A serial webhook gets its backlog slowly. | Its script, with `ss` | [Fixed](bugs/serial-webhook-slow-again.md) |
+| EHLO has a bare host name. | A script | [Fixed](bugs/sounds-mail-fails-at-strict-servers.md) |
+| A mailbox that was closed by mistake cannot be reopened. | Read | No rule can do it. Undoing a mistake and giving the extension to a new person are the same two requests, and the second must not get the messages. It needs a new command. The messages and the greeting stay, and are in backups. |
+| A sole founder's old image confirms what is later set aside, and after an hour expires sound. | Read [the proof](bugs/store-sole-founder-goes-back-whole.md) again. | It holds, and covers expiry too: a true cluster of one must delete what is past its time. |
+| Millions of recordings could exhaust the members' memory. | Put the notes of a million in the ledger's kind of tree. They took 537 MiB. | Not changed. Each tenant's `recording_mb` bounds their number. |
+| `status` gives a read 1.5 s, whatever the disks take. | Read | Fixed before. Its patience follows the members' syncs. |
+| A deleted recording leaves parts in a backup. | Ran `TestAPartWithoutItsRecordingIsNotRestored`. | Fixed before |
+| A gateway's 404 passes for a lost object, and failed reads raise no trouble. | Ran `TestAnObjectIsMissingOnlyIfABucketThatWorksLacksIt` and `TestOneMemberFetchesFromASlowBucketAndAFailureIsATrouble`. | Fixed before |
+| A mail that is too large, a lost object with a dead member, two parkings, a deletion's date that goes back, "0 sound files still to copy" | Read | Fixed before |
+| With S3 hung, `backup` blames the store. | Read | A member now gives a download up after 10 s, before its asker does, so its error is the one passed on. |
+| A cluster that is restored beside the live one registers its trunks. | Read | True. The manual now says to keep it from the carriers. |
+| A live member that is removed and then stopped must be removed again. | Read | Not changed. It is still a server, and a change of secret that passed over it could cut off one that is only restarting. |
+| Members with different `retention_days` list different records. | Read | True, and nothing compares them. No fix was tried. |
+| A message that ends before its server notices a cut counts as heard. A member without `mail` may win the first retries. A recording's webhook has 5 s. | Read | No fix was tried. |
+| A backup is taken during changes. | `TestABackupDuringChangesHasOneProvisioningAndEveryNoteThatStayed` | It restores. Its provisioning is of one moment, and its notes are read after that, so it lacks those that were deleted meanwhile. |

@@ -67,9 +67,11 @@ func (r ackRules) install(conn *nftables.Conn) error {
 	if err := conn.AddSet(r.equal, equalBytes()); err != nil {
 		return err
 	}
-	fill(conn, r.chain, append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}), r.stampAudio(),
+	accept := &expr.Verdict{Kind: expr.VerdictAccept}
+	fill(conn, r.chain, append(notOurs(), accept), slices.Concat(hasProtocol(unix.IPPROTO_UDP), stamp()),
 		r.dropOtherACKs(r.isRestrictedBareACK(), 0), r.dropOtherACKs(r.isRestrictedBareACK(), 1),
-		r.dropOtherACKs(isStrictACK(), 0), r.dropOtherACKs(isStrictACK(), 1))
+		r.dropOtherACKs(isStrictACK(), 0), r.dropOtherACKs(isStrictACK(), 1),
+		append(isRestrictedReset(), accept), stamp())
 	return nil
 }
 
@@ -97,9 +99,10 @@ func (r ackRules) dropOtherACKs(among []expr.Any, place int) []expr.Any {
 
 // dropResets is for the kernel that closes the sockets of a killed process.
 func dropResets() []expr.Any {
-	return slices.Concat(isRestricted(), hasFlags(flagRST, flagRST),
-		[]expr.Any{&expr.Verdict{Kind: expr.VerdictDrop}})
+	return append(isRestrictedReset(), &expr.Verdict{Kind: expr.VerdictDrop})
 }
+
+func isRestrictedReset() []expr.Any { return slices.Concat(isRestricted(), hasFlags(flagRST, flagRST)) }
 
 // dropSocketlessResets keeps a service address from resetting connections while nothing listens on it: just after
 // its process has died, and just before its heir has a socket. The refusal of a SYN has an ACK, and passes.
@@ -139,14 +142,19 @@ func hasPriority(mask, want Priority) []expr.Any {
 	}
 }
 
-func hasFlags(mask, want byte) []expr.Any {
+func hasProtocol(protocol byte) []expr.Any {
 	return []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: register},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: []byte{unix.IPPROTO_TCP}},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: []byte{protocol}},
+	}
+}
+
+func hasFlags(mask, want byte) []expr.Any {
+	return append(hasProtocol(unix.IPPROTO_TCP),
 		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: flagsAt, Len: 1},
 		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 1, Mask: []byte{mask}, Xor: []byte{0}},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: []byte{want}},
-	}
+	)
 }
 
 // isBareACK tells a bare ACK by its flags and size: a segment with data either has PSH or is full.

@@ -17,8 +17,8 @@ type header struct {
 	suffix    string // Of its sets' names.
 
 	sourceAt, ttlAt, lengthAt uint32
-	// longestBareACK is in the terms of the length field, and tosShift places the TOS in the first two bytes.
-	longestBareACK, tosShift uint16
+	// longestBareACK is in the terms of the length field.
+	longestBareACK uint16
 }
 
 var (
@@ -28,7 +28,7 @@ var (
 	}
 	ipv6 = header{
 		table: nftables.TableFamilyIPv6, etherType: unix.ETH_P_IPV6, address: nftables.TypeIP6Addr, suffix: "6",
-		sourceAt: 8, ttlAt: 7, lengthAt: 4, longestBareACK: 60, tosShift: 4,
+		sourceAt: 8, ttlAt: 7, lengthAt: 4, longestBareACK: 60,
 	}
 )
 

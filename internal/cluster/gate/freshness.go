@@ -10,16 +10,15 @@ import (
 )
 
 // The kernel keeps a packet for up to 3 s while it waits for an answer to ARP, and that queue lies between the IP output
-// hook and the gate. So the first writes the time into the priority of audio, and the second drops what has grown old.
+// hook and the gate. So the first writes the time into a packet's priority, and the second drops what has grown old: its
+// address may have moved meanwhile.
 // The time is the top of the clock's low 32 bits: it counts in steps of 34 ms, and wraps after 4.3 s.
 const (
 	stampStep uint32 = 1 << 25
 	stampMask        = ^(stampStep - 1)
 	stampTag  uint32 = 0x53a0
-	// freshSteps lets audio wait for 100 to 134 ms.
+	// freshSteps lets a packet wait for 100 to 134 ms.
 	freshSteps = 4
-	// audioTOS is the code point EF, which only audio has.
-	audioTOS = 46 << 2
 )
 
 func newFreshSet(table *nftables.Table) *nftables.Set {
@@ -46,22 +45,15 @@ func loadStamp() []expr.Any {
 	}
 }
 
-// stampAudio is for packets that have one of our marks.
-func (h header) stampAudio() []expr.Any {
-	inPlace := func(tos uint16) []byte { return binary.BigEndian.AppendUint16(nil, tos<<h.tosShift) }
-	return slices.Concat([]expr.Any{
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Len: 2},
-		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 2, Mask: inPlace(0xff), Xor: inPlace(0)},
-		&expr.Cmp{Register: register, Data: inPlace(audioTOS)},
-		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: register},
-		&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
-	}, loadStamp(), []expr.Any{
+// stamp is for packets that have one of our marks, and whose Priority no later rule reads.
+func stamp() []expr.Any {
+	return slices.Concat(loadStamp(), []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: nextRegister},
 		&expr.Verdict{Kind: expr.VerdictAccept},
 	})
 }
 
-func (r ruleset) dropStaleAudio() []expr.Any {
+func (r ruleset) dropStale() []expr.Any {
 	return slices.Concat(hasPriority(Priority(^stampMask), Priority(stampTag)), loadStamp(), []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register},
 		&expr.Lookup{SourceRegister: register, SetName: r.fresh.Name, SetID: r.fresh.ID, Invert: true},

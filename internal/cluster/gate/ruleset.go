@@ -16,7 +16,7 @@ import (
 // that read an IP header are there for each family:
 //
 //	chain egress-DEVICE:  jump gate
-//	chain gate:           drop audio whose stamp is not @fresh (freshness.go)
+//	chain gate:           drop a packet whose stamp is not @fresh (freshness.go)
 //	                      drop what comes from a borrowed address after its loan (loans.go)
 //	                      for UDP over IPv4, which is nearly every packet, the rule on @slots below
 //	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN, unless it is in @resetting
@@ -90,7 +90,7 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	lent4, lent6, lentARP := r.loanMarks()
 	fill(conn, &nftables.Chain{Table: r.table, Name: loansChain}, r.swapForLoans(lent4, lent6, lentARP)...)
 	gate := fill(conn, &nftables.Chain{Table: r.table, Name: gateChain},
-		r.dropStaleAudio(),
+		r.dropStale(),
 		checkLoan(lent4),
 		append(isUDPOverIPv4(), r.acceptLeased()...),
 		checkLoan(lent6), checkLoan(lentARP),

@@ -47,6 +47,8 @@ type Mark struct {
 	// Quiet is for how long nothing had been read, and HoldsBack that the peer may still have bytes from an outage.
 	Quiet     time.Duration `cbor:"14,keyasint,omitempty"`
 	HoldsBack bool          `cbor:"15,keyasint,omitempty"`
+	// Earlier has how far the last few marks had read. An ACK follows its mark, so the peer's last may be for one of these.
+	Earlier []uint32 `cbor:"161,keyasint,omitempty" level:"3"`
 }
 
 // Repeated is a message that the next holder passes on again.
@@ -94,6 +96,17 @@ type marking struct {
 	// stale says that the last mark lacks something other than a write.
 	stale bool
 	urge  Urgency
+	// read has the last offsets that marks had read to, each once.
+	read []uint32
+}
+
+// before notes a mark's offset, and returns the few that came before it.
+func (m *marking) before(offset uint32) []uint32 {
+	const few = 3
+	if n := len(m.read); n == 0 || m.read[n-1] != offset {
+		m.read = append(m.read[max(0, n-few):], offset)
+	}
+	return m.read[:len(m.read)-1]
 }
 
 // Mark returns the connection's state, unless it is a stranger's or cannot move. Confirmed takes its TCP.Next.
@@ -106,7 +119,7 @@ func (m *Machine) Mark(now clock.Boot) (mark Mark, made bool) {
 		TCP: m.tcp.At(m.tcp.Next, m.tcp.Unacknowledged).After(now.Sub(m.opened)), TLS: m.tls, Unread: m.in.unread, WebSocket: m.in.frames,
 		Stored: m.standing == Bound, Kept: m.standing != Stranger, Urge: m.marks.urge,
 		Calls: callsOf(m.out.unacknowledged()), Replaced: m.watch.replaced || m.spared(),
-		Quiet: now.Sub(m.in.heard), HoldsBack: m.held.peer == doubtful || m.held.peer == stalled,
+		Quiet: now.Sub(m.in.heard), HoldsBack: m.held.peer == doubtful || m.held.peer == stalled, Earlier: m.marks.before(m.tcp.Next.Receive),
 	}
 	m.in.expire(now)
 	for _, d := range m.in.unhandled {

@@ -24,6 +24,8 @@ const (
 type arrival struct {
 	connection.Mark
 	since time.Time // When the mark was made.
+	// notBefore keeps its first ACK from overtaking the hints of hastenAhead.
+	notBefore time.Time
 }
 
 // The obstacles that only an heir meets.

@@ -39,6 +39,8 @@ type arrivals struct {
 	hurried, rest []*stream
 	running       bool
 	tally         tally
+	// lastMarkAt is when the newest mark that has come was made.
+	lastMarkAt time.Time
 }
 
 type identity struct {
@@ -76,7 +78,11 @@ func (r *arrivals) inherit() {
 	s := r.site
 	err := s.backup.Inherit(s.ctx, func(mark marks.Mark) {
 		if p, err := codec.Decode[connection.Mark](mark.Data); err == nil {
-			r.add(&arrival{Mark: p, since: time.Now().Add(-mark.Age)})
+			a := &arrival{Mark: p, since: time.Now().Add(-mark.Age)}
+			if r.amongLast(a) {
+				a.hastenAhead(s)
+			}
+			r.add(a)
 		}
 	})
 	if err != nil && s.ctx.Err() == nil {
@@ -184,11 +190,22 @@ func (r *arrivals) start() {
 	}
 }
 
+// amongLast reports whether a mark was made so shortly before its holder was lost that its ACK may never have left.
+func (r *arrivals) amongLast(a *arrival) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a.since.After(r.lastMarkAt) {
+		r.lastMarkAt = a.since
+	}
+	return r.lastMarkAt.Sub(a.since) < 2*time.Second
+}
+
 func (r *arrivals) run() {
 	for c, a := r.next(); c != nil; c, a = r.next() {
 		if r.site.ctx.Err() != nil {
 			continue
 		}
+		time.Sleep(time.Until(a.notBefore))
 		obstacle := a.resume(c)
 		if obstacle != "" {
 			c.close()

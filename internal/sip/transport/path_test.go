@@ -43,6 +43,8 @@ type path struct {
 	device    *os.File
 	losesICMP atomic.Bool
 	flushed   chan struct{}
+	// promptICMP lets no segment overtake an ICMP message, as one that is sent much later can if the path stalls.
+	promptICMP atomic.Bool
 
 	mu sync.Mutex
 	// loses has the rule for each phone's packets. down outweighs them.
@@ -93,6 +95,11 @@ func (p *path) forward() {
 		}
 		if unreachable := protocol == unix.IPPROTO_ICMP || protocol == unix.IPPROTO_ICMPV6 && packet[size] == 1; unreachable && !p.losesICMP.Load() {
 			swapAddresses(packet[size+8:]) // Of the segment that it quotes.
+			if p.promptICMP.Load() {
+				swapAddresses(packet)
+				_, _ = p.device.Write(packet)
+				continue
+			}
 			p.deliver(packet)
 		}
 		if bytes.HasSuffix(packet, []byte(flushText)) {

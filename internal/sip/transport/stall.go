@@ -26,7 +26,7 @@ const (
 func stall(c *stream, read uint32) {
 	hasten(c, read)
 	c.decide(true)
-	if c.isCarriers() {
+	if c.isCarriers() && ask(c, (*connection.Machine).Standing) != connection.Bound { // A phone may share a carrier's address.
 		time.AfterFunc(carrierStall, func() {
 			if c.stalled() && c.site.open() {
 				c.resetForGap()
@@ -36,6 +36,11 @@ func stall(c *stream, read uint32) {
 }
 
 func (c *stream) stalled() bool { return ask(c, (*connection.Machine).Stalled) }
+
+// backsOff reports whether a stalled peer's next try may be still to come.
+func (c *stream) backsOff() bool {
+	return c.stalled() && time.Duration(c.wire.info().Last_data_recv)*time.Millisecond < longestBackOff+messageTimeout
+}
 
 // aroundStall returns the stream for a packet whose own is stalled, so that no response can come. A new call dials anew.
 // A call that is up is told, or it would clear the end for its silence.
@@ -64,6 +69,21 @@ func hasten(c *stream, read uint32) {
 		}
 		c.site.t.resets.send(start.Remote.Addr(), hint)
 		clock.Pause(c.site.ctx, hintEvery)
+	}
+}
+
+// hastenAhead is hasten for a peer that lacks its last ACK, and comes before the socket that would send that. Linux takes
+// no more hints once an ACK has covered anything new, and yet keeps its long timer if that is only part of a segment.
+func (a *arrival) hastenAhead(s *site) {
+	if now := clock.BootNow(); s.wasHanded(a) || s.t.unservedSince(now, now.Add(-a.Quiet-time.Since(a.since))) == 0 {
+		return
+	}
+	for _, offset := range a.Earlier {
+		hint := unreachable(a.TCP.Local, a.TCP.Remote, offset)
+		for i := 0; i < hints && s.open(); i++ {
+			s.t.resets.send(a.TCP.Remote.Addr(), hint)
+		}
+		a.notBefore = time.Now().Add(hintEvery)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/sip"
+	"stayline/internal/sip/connection"
 )
 
 // stallAtAnHeir loses a keep-alive with the holder, and all that follows it, as if the peer's next try were far off.
@@ -62,5 +63,39 @@ func TestACarriersStalledConnectionIsNotKept(t *testing.T) {
 		carrier := r.dialCarrier()
 		carrier.stallAtAnHeir()
 		carrier.wantResetFor(missedBytes)
+	})
+}
+
+// The phone's kernel joins the bytes that are in the mark to those that are not, as it sends them again.
+func TestAPhoneWhoseLastAckWasLostWithItsServerIsHeardSoonAfterAnOutage(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.path.lose(p.port, func(s segment) bool { return s.toPhone })
+		request := p.Register()
+		p.send(request[:20])
+		p.awaitMark("the start of the request", func(m connection.Mark) bool { return len(m.Unread) == 20 })
+		r.path.lose(p.port, func(segment) bool { return true })
+		p.send(request[20:])
+		left, _ := p.backOffForLong()
+		r.path.promptICMP.Store(true)
+		r.path.lose(p.port, nil)
+		r.afterOutage = true
+		back := time.Now()
+		r.takeOver(left, func() {})
+		if p.wantAnswered(request); time.Since(back) > longBackOff*3/4 {
+			t.Errorf("the phone was unheard for %v", time.Since(back))
+		}
+	})
+}
+
+func TestAPhoneThatStallsInsideAMessageAtACarriersAddressIsKept(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		request := p.Register()
+		p.send(request[:len(request)-len(ping)])
+		p.awaitMark("the start of the request", func(m connection.Mark) bool { return len(m.Unread) > 0 })
+		r.cfg.IsCarrier = func(sip.Flow) bool { return true }
+		p.stallAtAnHeir()
+		if time.Sleep(messageTimeout + time.Second); r.streamOf(p.flow) == nil {
+			t.Error("it was reset")
+		}
 	})
 }

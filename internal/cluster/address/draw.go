@@ -61,6 +61,9 @@ func (f *floating) startDraw(ip netip.Addr, epoch ident.Epoch, held bool, unseen
 	}
 	f.running.Go(func() {
 		defer close(d.done)
+		if !held {
+			f.guardInPlace(d.ctx, ip, &d.asking)
+		}
 		f.attract(d)
 	})
 	return d

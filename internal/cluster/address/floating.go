@@ -247,9 +247,10 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 		f.retry(t.ctx, "add", ip, &t.adding, func() (err error) { ours, err = f.device.add(ip); return err })
 		keeping.Go(func() { ours = f.keep(t, ip, ours) })
 	}
+	f.guardInPlace(t.ctx, ip, &t.adding)
 	f.attend(t)
 	keeping.Wait()
-	if t.stay.Err() == nil && (f.device == nil || f.gate.Mute(ip) == nil) {
+	if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
 		f.linger(t, ours)
 	}
 	if f.device != nil {
@@ -260,6 +261,14 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	}
 	if f.released != nil {
 		f.released(t)
+	}
+}
+
+// guardInPlace keeps the kernel from resetting the connections of an address that the operator or the hook puts on the
+// machine. Nothing says when that one is gone, so it stays guarded.
+func (f *floating) guardInPlace(ctx context.Context, ip netip.Addr, last *outcome) {
+	if f.device == nil {
+		f.retry(ctx, "guard", ip, last, func() error { return f.gate.Guard(ip) })
 	}
 }
 
@@ -307,6 +316,7 @@ func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) bool {
 		}
 		began := clock.Now()
 		added, err := f.device.restore(ip)
+		expired := ours && t.presence.mayHaveExpired(clock.Now())
 		if added {
 			t.presence.foundGone()
 		}
@@ -314,7 +324,7 @@ func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) bool {
 			t.presence.found(began, clock.Now())
 		}
 		switch {
-		case added && !f.gate.Open():
+		case added && (expired || !f.gate.Open()): // No other program is to blame.
 			ours = true
 		case added:
 			ours = true

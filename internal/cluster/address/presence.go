@@ -24,6 +24,14 @@ func (p *presence) removed(now time.Time) {
 	p.begin(now)
 }
 
+// mayHaveExpired reports whether the address has gone unrenewed for so long that the kernel may have removed it.
+func (p *presence) mayHaveExpired(now time.Time) bool {
+	const early = 100 * time.Millisecond // The kernel rounds an address's age up.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return now.Sub(p.seenAt) > lifetime*time.Second-early
+}
+
 // foundGone takes the news that the address had to be put back. If no notice came first, it may have gone at any time.
 func (p *presence) foundGone() {
 	p.mu.Lock()

@@ -104,7 +104,7 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 		Node: cfg.Node, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, Leader: cfg.Leader, Members: cfg.Members,
 		peers: others,
 	}
-	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others}
+	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others, places: &s.status.places}
 	s.history = &historyAPI{Store: cfg.Store, Ledger: cfg.Ledger}
 	s.provisioning = &provisioningAPI{Secret: cfg.Secret, Records: cfg.Records, Store: cfg.Store, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued, upgrade: s.upgrade}
 	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others, provisioning: s.provisioning}

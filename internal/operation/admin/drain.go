@@ -20,6 +20,7 @@ type drainAPI struct {
 	Store  store.Client
 	Ledger replica.Log
 	peers  *peers
+	places *places
 }
 
 func (s *drainAPI) drain(ctx context.Context, in *named) (left api.Draining, err error) {
@@ -86,6 +87,14 @@ func (s *drainAPI) drainPlace(ctx context.Context, in *placeInput) (servers api.
 		servers.Items = append(servers.Items, server.Name)
 	}
 	_, err = s.markDraining(ctx, func(server cluster.Server) bool { return slices.Contains(servers.Items, server.Name) })
+	// One that is down would take work when it returns. It is named too, so that its own drain says so.
+	nodes := roster(view)
+	s.places.fill(nodes)
+	for _, node := range nodes {
+		if node.Server && node.Incarnation == 0 && in.has(cluster.Server{Place: cluster.Place{Site: node.Site, Rack: node.Rack}}) {
+			servers.Items = append(servers.Items, node.Name)
+		}
+	}
 	return servers, err
 }
 

@@ -57,7 +57,7 @@ func problemWithout(site string, view *cluster.View, nodes []api.Node) string {
 		return fmt.Sprintf("the servers elsewhere admit %d calls, and there are %d", room, calls)
 	}
 	for _, address := range view.SortedAddresses() {
-		if view.Servers[address.Holder].Place.Site == site && !slices.ContainsFunc(heirs, func(s cluster.Server) bool { return s.Draws(address) }) {
+		if view.Servers[address.Holder].Place.Site == site && !slices.ContainsFunc(heirs, func(s cluster.Server) bool { return s.CanServe(address) }) {
 			return fmt.Sprintf("%s cannot move to another site, so its phones behind NAT would need a second flow", address.IP)
 		}
 	}

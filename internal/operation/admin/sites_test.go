@@ -18,6 +18,7 @@ func TestStatusSaysWhyASitesLossWouldNotBeSurvived(t *testing.T) {
 		"only 1 of the 3": func(nodes []api.Node, _ *cluster.Server) { nodes[2] = api.Node{Member: true} },
 		"no server":       func(_ []api.Node, west *cluster.Server) { west.Draining = true },
 		"admit 100 calls": func(nodes []api.Node, _ *cluster.Server) { nodes[0].Calls = 101 },
+		"to another site": func(_ []api.Node, west *cluster.Server) { west.Unrouted = "IPv4" },
 		"cannot move": func(_ []api.Node, west *cluster.Server) {
 			west.Segments = []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}
 		},

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"net/netip"
 	"testing"
 
 	"stayline/internal/base/config"
@@ -18,5 +19,15 @@ func TestAThirdSitesServerCarriesSignallingBetweenSitesWithFixedAddresses(t *tes
 	}
 	if across, within := view.SignallingTransits(1, 3), view.SignallingTransits(1, 2); len(across) != 1 || len(within) != 0 {
 		t.Errorf("there are %d ways round between sites, and %d within one", len(across), len(within))
+	}
+}
+
+func TestATieBreakerJoinsSubnetsWhoseSitesHaveNoNames(t *testing.T) {
+	view := &View{Level: level.Three, Servers: map[ident.Incarnation]Server{}, Members: Members{List: []Member{{Name: "tie-breaker"}}}}
+	for inc, subnet := range map[ident.Incarnation]string{1: "192.0.2.0/24", 2: "192.0.2.0/24", 3: "198.51.100.0/24"} {
+		view.Servers[inc] = Server{Incarnation: inc, Segments: []netip.Prefix{netip.MustParsePrefix(subnet)}}
+	}
+	if across, within := view.Transits(1, 3), view.Transits(1, 2); len(across) != 1 || len(within) != 0 {
+		t.Errorf("there are %d ways round between subnets, and %d within one", len(across), len(within))
 	}
 }

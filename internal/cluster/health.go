@@ -69,11 +69,16 @@ func (v *View) Blocked(a, b ident.Incarnation) bool {
 }
 
 // BeyondCut reports whether a parted server still lacks its link to one that works. It can be handed nothing, and takes
-// over only once those are fenced.
+// over only once those are fenced. A site that drains needs only a connection, since its audio goes the same way round.
 func (v *View) BeyondCut(server Server) bool {
 	return server.Standing == Parted && v.Level >= level.Two && slices.ContainsFunc(server.Health.Links, func(l BadLink) bool {
-		return (l.Fault == NoAudio || l.Fault == NoSignalling) && v.Live(l.Peer)
+		return v.Live(l.Peer) && (l.Fault == NoSignalling || l.Fault == NoAudio && !v.DrainsRound(l.Peer, server.Incarnation))
 	})
+}
+
+// DrainsRound reports whether a server's site drains, and has a way round a cut to an heir.
+func (v *View) DrainsRound(server, heir ident.Incarnation) bool {
+	return v.SiteDrains(v.Servers[server]) && len(v.Transits(server, heir)) > 0
 }
 
 // Thirds returns the other servers to which one can give a message for another.

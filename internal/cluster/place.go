@@ -118,8 +118,8 @@ func (v *View) LeaderRank(place Place) int {
 }
 
 // Transits returns the members that may carry the traffic between two servers while their sites are cut apart. That is
-// only for servers that are Apart, since others take each other's addresses over. A view does not say where a
-// member is, so these are all that run no server.
+// only for servers that are Apart, or for a site's drain, since others take each other's addresses over. A view does not
+// say where a member is, so these are all that run no server.
 func (v *View) Transits(from, to ident.Incarnation) (members []ident.Endpoint) {
 	if !v.outlastCut(v.Servers[from], v.Servers[to]) {
 		return nil
@@ -148,5 +148,23 @@ func (v *View) SignallingTransits(from, to ident.Incarnation) []ident.Endpoint {
 }
 
 func (v *View) outlastCut(a, b Server) bool {
-	return v.Level >= level.Two && a.Place.Site != b.Place.Site && a.Apart(b)
+	if a.Place.Site == b.Place.Site { // Subnets need no names.
+		return v.Level >= level.Three && a.Apart(b)
+	}
+	return v.Level >= level.Two && a.Apart(b) || v.SiteDrains(a) || v.SiteDrains(b)
+}
+
+// SiteDrains reports whether an operator drains a server whose work can only go to another site.
+func (v *View) SiteDrains(server Server) (drains bool) {
+	if v.Level < level.Three || !server.Draining || server.Standing == Unanswered {
+		return false
+	}
+	for _, other := range v.Servers {
+		if other.Relieves() {
+			if drains = other.Place.Site != server.Place.Site; !drains {
+				break
+			}
+		}
+	}
+	return drains
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"net/netip"
+	"slices"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
@@ -33,6 +34,11 @@ func (t Trunk) Key() string { return trunkPrefix + t.Name }
 
 // Registering reports whether a trunk that registers still waits for the result of its first REGISTER from this address.
 func (t Trunk) Registering() bool { return !t.Registered && t.Problem == "" }
+
+// Down reports whether all the carrier's hosts have stopped answering its owner.
+func (t Trunk) Down() bool {
+	return len(t.Hosts) > 0 && !slices.ContainsFunc(t.Hosts, func(h TrunkHost) bool { return h.Health != HostDown })
+}
 
 // TrunkHost is one of a carrier's addresses.
 type TrunkHost struct {

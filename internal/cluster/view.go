@@ -64,6 +64,8 @@ type Server struct {
 	Unrouted string `cbor:"160,keyasint,omitzero" level:"2"`
 	// NoStandby says that it cannot relay for an address which it does not hold.
 	NoStandby bool `cbor:"184,keyasint,omitzero" level:"3"`
+	// Reaches names the trunks of others that are down, but whose carriers answer this server.
+	Reaches []string `cbor:"185,keyasint,omitempty" level:"3"`
 	// Tries, while its ends are silent, counts the holders in a row that have found them so.
 	Tries uint8          `cbor:"183,keyasint,omitzero" level:"2"`
 	Rev   store.Revision `cbor:"-"`

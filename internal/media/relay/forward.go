@@ -88,7 +88,7 @@ func (w *worker) passOn(e *link.Entry, place *place) (settled bool) {
 	case place.planned && e.Detour == link.Unknown:
 		e.Detour = link.Allowed
 	}
-	w.servers.Send(place.holder, e)
+	w.toServer(place.holder, e)
 	return true
 }
 

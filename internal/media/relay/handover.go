@@ -70,7 +70,7 @@ func (w *worker) keepWay(e *link.Entry, p *place) (settled bool) {
 		return false
 	}
 	e.ToEpoch = p.epoch - 1
-	w.servers.Send(p.handover.from, e)
+	w.toServer(p.handover.from, e)
 	return true
 }
 
@@ -81,7 +81,7 @@ func (w *worker) offer(e *link.Entry, p *place) (settled bool) {
 		return false
 	}
 	e.Detour, e.ToEpoch = link.Allowed, p.released+1
-	w.servers.Send(heir, e)
+	w.toServer(heir, e)
 	return true
 }
 
@@ -101,6 +101,6 @@ func (w *worker) handBack(e *link.Entry, p *place) (settled bool) {
 		return false
 	}
 	e.Detour, e.ToEpoch = link.Spent, epoch
-	w.servers.Send(to, e)
+	w.toServer(to, e)
 	return true
 }

@@ -134,7 +134,7 @@ func (w *worker) toMixer(e *link.Entry, p *place) (settled bool) {
 			return false
 		}
 		e.ToEpoch = p.released + 1
-		w.servers.Send(heir, e)
+		w.toServer(heir, e)
 	case !p.held && !p.confirmed && e.ToEpoch <= p.epoch:
 		return w.passOn(e, p)
 	case p.foreign, w.leftBehind(e):

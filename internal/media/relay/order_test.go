@@ -61,7 +61,7 @@ func TestBundlesWaitOnlyForAPassThatFollowsAndKeepTheirAge(t *testing.T) {
 		routes := *w.routes
 		routes.made, w.routes = w.now-sinceMove, &routes
 		w.flushed += time.Hour // However slowly the test runs, the bundle is young.
-		w.sendProbe(routes.peer(other.config.Incarnation), link.Echo, 0, echoSize)
+		w.servers.Send(routes.peer(other.config.Incarnation), new(w.newProbe(link.Echo, 0, echoSize)))
 		w.finish(more)
 		return w.servers.Holds()
 	}

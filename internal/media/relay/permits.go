@@ -87,7 +87,7 @@ func (w *worker) requestPermits() {
 			request := link.Entry{Kind: link.Request, To: a.at, From: a.at, Call: a.permit.digest, Epoch: a.orders.epoch, Data: data}
 			a.mu.Unlock()
 			if request.Call != 0 && heir.Incarnation != 0 {
-				w.servers.Send(heir, &request)
+				w.toServer(heir, &request)
 			}
 		}
 	}
@@ -109,7 +109,7 @@ func (w *worker) answerRequest(e *link.Entry) {
 	}
 	if whole := e.To.Port() == 0; whole && p.awaits(e) || !whole && (!p.held || w.relay.anchors.Get(e.To).permits(e, p)) {
 		e.Kind = link.Permit
-		w.servers.Send(from, e)
+		w.toServer(from, e)
 	}
 }
 

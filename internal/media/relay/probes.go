@@ -44,7 +44,11 @@ type prober struct {
 type probed struct {
 	link.Meter
 	starved bool
+	// wayRound is the shortest round trip by way of members, while that is used; else 0.
+	wayRound time.Duration
 }
+
+func (p *probed) roundTrip() time.Duration { return max(p.RoundTrip(), p.wayRound) }
 
 // probe sends the probes that are due, and the requests for permits.
 func (w *worker) probe() {
@@ -65,14 +69,14 @@ func (w *worker) probe() {
 	if w.relay.config.Gate.Open() {
 		for i, number := range link.Round(p.meters, w.now, max(calmProbes, time.Duration(len(p.view.Servers))*perPeer)) {
 			// It is as large as a full bundle, since a link may lose only those.
-			w.sendProbe(p.order[i], link.Probe, number, link.MaxPacket)
+			w.servers.Send(p.order[i], new(w.newProbe(link.Probe, number, link.MaxPacket)))
 		}
 	} else {
 		for _, meter := range p.meters {
 			meter.Reset()
 		}
 	}
-	w.findWays()
+	w.timeWays(w.findWays())
 }
 
 // follow lists the peers anew for each view. They begin after this server, so that no peer is first for all.
@@ -96,14 +100,14 @@ func (p *prober) follow(r *routes) {
 	}
 }
 
-func (w *worker) sendProbe(to link.Peer, kind link.Kind, number uint32, size int) {
+func (w *worker) newProbe(kind link.Kind, number uint32, size int) link.Entry {
 	data, nowhere := w.plain[:size], netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 	clear(data)
 	binary.BigEndian.PutUint64(data, uint64(w.routes.self))
 	if w.relay.hunger.starved.Load() {
 		data[echoSize-1] = 1
 	}
-	w.servers.Send(to, &link.Entry{Kind: kind, To: nowhere, From: nowhere, Call: number, Data: data})
+	return link.Entry{Kind: kind, To: nowhere, From: nowhere, Call: number, Data: data}
 }
 
 // probed answers a probe, or notes an echo.
@@ -113,15 +117,23 @@ func (w *worker) probed(e *link.Entry) {
 	}
 	from := w.routes.peer(ident.Incarnation(binary.BigEndian.Uint64(e.Data)))
 	if e.Kind == link.Probe {
-		if from.Incarnation != 0 {
-			w.sendProbe(from, link.Echo, e.Call, echoSize)
+		switch echo := w.newProbe(link.Echo, e.Call, echoSize); {
+		case from.Incarnation == 0:
+		case e.Epoch == goesRound:
+			echo.Epoch = goesRound
+			w.toServer(from, &echo)
+		default:
+			w.servers.Send(from, &echo)
 		}
 		return
 	}
 	p := &w.relay.prober
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if meter := p.peers[from.Incarnation]; meter != nil {
+	if meter := p.peers[from.Incarnation]; meter != nil && e.Epoch == goesRound {
+		took := time.Duration(uint32(w.now.Microseconds())-e.Call) * time.Microsecond
+		meter.wayRound = min(took, cmp.Or(meter.wayRound, longestWayRound))
+	} else if meter != nil {
 		meter.Answered(e.Call, w.now)
 		meter.starved = e.Data[echoSize-1] == 1
 	}
@@ -134,9 +146,9 @@ func (r *Relay) Vitals() media.Vitals {
 	defer r.prober.mu.Unlock()
 	var longest time.Duration
 	for inc, meter := range r.prober.peers {
-		longest = max(longest, meter.RoundTrip())
+		longest = max(longest, meter.roundTrip())
 		loss, bad := meter.Judge(r.now())
-		vitals.Links[inc] = media.LinkQuality{Loss: loss, RoundTrip: meter.RoundTrip(), Bad: bad, Silent: meter.Silent(r.now()), PeerStarved: meter.starved}
+		vitals.Links[inc] = media.LinkQuality{Loss: loss, RoundTrip: meter.roundTrip(), Bad: bad, Silent: meter.Silent(r.now()), PeerStarved: meter.starved}
 	}
 	r.prober.longest.Store(int64(longest))
 	return vitals

@@ -43,7 +43,7 @@ func (w *worker) askHeirs() {
 			continue
 		}
 		if heir, whole := w.routes.heir(p), netip.AddrPortFrom(ip, 0); heir.Incarnation != 0 {
-			w.servers.Send(heir, &link.Entry{Kind: link.Request, To: whole, From: whole, Epoch: p.released, Data: w.requestData()})
+			w.toServer(heir, &link.Entry{Kind: link.Request, To: whole, From: whole, Epoch: p.released, Data: w.requestData()})
 		}
 	}
 }

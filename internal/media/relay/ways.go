@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -21,9 +22,8 @@ type way struct {
 }
 
 // findWays runs in each round of probes, under the prober's lock.
-func (w *worker) findWays() {
+func (w *worker) findWays() (found ways) {
 	p := &w.relay.prober
-	var found ways
 	var answering []cluster.Server
 	servers, byPlace := w.routes.view.Servers, map[cluster.Place]thirds{}
 	for inc, meter := range p.peers {
@@ -44,7 +44,27 @@ func (w *worker) findWays() {
 		}
 	}
 	if last := p.ways.Load(); last == nil || len(*last)+len(found) > 0 {
-		p.ways.Store(&found)
+		p.ways.Store(new(found))
+	}
+	return found
+}
+
+const (
+	// goesRound is the Epoch of a probe or echo that goes by way of members. Its Call is the time at which it was sent.
+	goesRound       = 1
+	longestWayRound = 400 * time.Millisecond
+)
+
+// timeWays measures the ways through members, since a handover's permits last for a round trip.
+func (w *worker) timeWays(found ways) {
+	for inc, meter := range w.relay.prober.peers {
+		if via := found[inc].via; via == nil {
+			meter.wayRound = 0
+		} else {
+			probe := w.newProbe(link.Probe, uint32(w.now.Microseconds()), echoSize)
+			probe.Epoch = goesRound
+			w.servers.SendVia(w.routes.peer(inc), via, &probe)
+		}
 	}
 }
 
@@ -91,4 +111,13 @@ func (w *worker) goRound(e *link.Entry, place *place) (settled bool) {
 		w.servers.Send(round.third, e)
 	}
 	return silent
+}
+
+// toServer is the way for all but probes. Members pass bundles on unchanged, so they carry a handover's packets too.
+func (w *worker) toServer(to link.Peer, e *link.Entry) {
+	var via *link.Transit
+	if known := w.relay.prober.ways.Load(); known != nil {
+		via = (*known)[to.Incarnation].via
+	}
+	w.servers.SendVia(to, via, e)
 }

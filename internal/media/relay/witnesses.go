@@ -100,7 +100,7 @@ func (w *worker) sendNote(note *secure.Note, anchor netip.AddrPort, servers ...l
 	entry := link.Entry{Kind: link.Note, To: anchor, From: anchor, Data: note.Append(w.note[:0])}
 	for _, to := range servers {
 		if to.Incarnation != 0 {
-			w.servers.Send(to, &entry)
+			w.toServer(to, &entry)
 		}
 	}
 }
@@ -178,7 +178,7 @@ func (w *worker) sendQueries() {
 			a.mu.Unlock()
 			for inc := range w.routes.view.Servers {
 				if to := w.routes.peer(inc); to.Incarnation != 0 {
-					w.servers.Send(to, &link.Entry{Kind: link.Query, To: a.at, From: a.at, Data: data})
+					w.toServer(to, &link.Entry{Kind: link.Query, To: a.at, From: a.at, Data: data})
 				}
 			}
 		default:

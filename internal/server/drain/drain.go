@@ -21,6 +21,8 @@ const (
 	leaveTime = 4 * time.Second
 	// wakeTime is how long an unfit server may take to end its rest, when it finds no other left.
 	wakeTime = time.Second
+	// roundTime is how long servers beyond a cut may take to be connected by another way.
+	roundTime = 8 * time.Second
 )
 
 // Calls are the calls that the server owns.
@@ -60,7 +62,9 @@ func (d *Drain) Begin() bool {
 	// A server that is only set aside takes work again when it finds no other left.
 	d.begunAt = cmp.Or(d.begunAt, d.Now())
 	awaitsOne := slices.ContainsFunc(d.View.SortedServers(), func(s cluster.Server) bool {
-		return !s.Fenced && (s.Standing == cluster.Unanswered || s.Standing == cluster.Unfit && !s.Draining && d.Now().Sub(d.begunAt) < wakeTime)
+		waited := d.Now().Sub(d.begunAt)
+		return !s.Fenced && (s.Standing == cluster.Unanswered || s.Standing == cluster.Unfit && !s.Draining && waited < wakeTime) ||
+			s.Relieves() && waited < roundTime && d.View.DrainsRound(d.Self, s.Incarnation)
 	})
 	return d.alone() && !awaitsOne || !holds && d.calls.Empty()
 }

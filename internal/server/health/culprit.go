@@ -18,11 +18,14 @@ func working(view *cluster.View) map[ident.Incarnation]int {
 			held[inc] = 0
 		}
 	}
+	busySites := map[string]bool{}
 	for _, address := range view.Addresses {
 		held[address.Holder]++
+		busySites[view.Servers[address.Holder].Place.Site] = true
 	}
 	maps.DeleteFunc(held, func(inc ident.Incarnation, _ int) bool {
-		return !view.Live(inc) || view.Servers[inc].Standing.SetAside()
+		server := view.Servers[inc]
+		return !view.Live(inc) || server.Standing.SetAside() || !busySites[server.Place.Site] && view.SiteDrains(server)
 	})
 	return held
 }

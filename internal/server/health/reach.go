@@ -49,6 +49,8 @@ type ReachConfig struct {
 	Entry     *Entry
 	Addresses Addresses
 	Trunks    call.Trunks
+	// TrunkHost returns the name by which a trunk's carrier is dialled.
+	TrunkHost func(trunk string) string
 	// WasCutOff says that the node's last incarnation was replaced for being cut off.
 	WasCutOff bool
 	// Drawn reports whether the network has been told to deliver a held address here.
@@ -95,6 +97,10 @@ type Reach struct {
 	travelling map[netip.Addr]time.Time
 	survey     survey // survey.go
 	ways       ways   // ways.go
+
+	// carriers.go
+	opinions   map[string]*opinion // By trunk.
+	secondedAt time.Time
 
 	// replacing.go
 	requesters     []cluster.Server
@@ -215,6 +221,7 @@ func (r *Reach) Probe() {
 	r.askCounting(mustAnswer, rest)
 	r.askNext(func(w *target) bool { return !mustAnswer(w) }, probeRest)
 	r.probeWays()
+	r.askOthersCarriers()
 }
 
 // askCounting sends a round's probes whose silence counts.

@@ -110,6 +110,9 @@ type tenure struct {
 	// noted is the last failure that an order met, or that a look at its audio found.
 	noted               error
 	notedAt, listenedAt time.Time
+	// trunksWorked has its trunks that have been up here, and outdoneAt is since when one has answered only other servers.
+	trunksWorked map[string]bool
+	outdoneAt    time.Time
 }
 
 // NewServing returns a Serving that does nothing until Check.
@@ -176,7 +179,7 @@ func (s *Serving) proofTime() time.Duration { return s.Move.Longest + s.Move.Usu
 func (s *Serving) tenureOf(ip netip.Addr) *tenure {
 	t, address := s.tenures[ip], s.View.Addresses[ip]
 	if t == nil || t.epoch != address.Epoch {
-		t = &tenure{epoch: address.Epoch, since: s.Now(), refusals: address.Refusals, returned: address.Giver == s.Self}
+		t = &tenure{epoch: address.Epoch, since: s.Now(), refusals: address.Refusals, returned: address.Giver == s.Self, trunksWorked: map[string]bool{}}
 		s.tenures[ip] = t
 	}
 	return t
@@ -186,7 +189,7 @@ func (s *Serving) tenureOf(ip netip.Addr) *tenure {
 func (s *Serving) Check() {
 	if !s.Outages.Leased() || !s.View.Live(s.Self) || s.Outages.thawing() { // Nothing could be sent or read, so the waits begin again.
 		for _, t := range s.tenures {
-			*t = tenure{epoch: t.epoch, since: s.Now(), heard: t.heard, refusals: t.refusals, returned: t.returned}
+			*t = tenure{epoch: t.epoch, since: s.Now(), heard: t.heard, refusals: t.refusals, returned: t.returned, trunksWorked: t.trunksWorked}
 		}
 		return
 	}
@@ -245,7 +248,7 @@ func (s *Serving) check(address cluster.Address) error {
 		fault = t.noted
 	}
 	if fault == nil {
-		fault = s.lostWay(address)
+		fault = cmp.Or(s.lostWay(address), s.lostCarrier(address, t))
 	}
 	t.hasFailed = t.hasFailed || fault != nil
 	if fault != nil && t.returned && t.drawnAt.IsZero() && (t.heard || s.Now().Sub(t.since) < proofSpan) { // It works without the hook.

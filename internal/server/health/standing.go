@@ -31,6 +31,8 @@ type Findings struct {
 	ProbesWork bool
 	Tries      uint8
 	RetryAt    time.Time
+	// Reaches is Reach's too.
+	Reaches []string
 	// FaultSince is zero while Serving finds no fault. For Rest after it has given an address up, the server wants none.
 	FaultSince, GaveUpAt time.Time
 	Rest                 time.Duration
@@ -66,7 +68,7 @@ func (e *Entry) Publish() {
 	}
 	was := e.View.Servers[e.Self]
 	self := e.View.Locate(was, e.Located)
-	self.Ends, self.ProbesWork = e.Ends, e.ProbesWork
+	self.Ends, self.ProbesWork, self.Reaches = e.Ends, e.ProbesWork, e.Reaches
 	if e.View.Level >= level.Two {
 		self.MixersFull, self.Unrouted = e.MixersFull, e.Unrouted
 	}
@@ -106,10 +108,13 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 		return s.Stays() && (s.Standing != cluster.Limping || s.Incarnation < self.Incarnation)
 	}
 	doesBetter := func(s cluster.Server) bool { return s.Relieves() && !s.NeedsAnyRelief() }
+	// While it takes a site's work across the cut it stays parted, since a cut between steady servers replaces one side.
+	relieves := slices.ContainsFunc(self.Health.Links, func(l cluster.BadLink) bool { return view.Live(l.Peer) && view.DrainsRound(l.Peer, self.Incarnation) })
 	faulty, rested := !f.FaultSince.IsZero(), now.Sub(f.GaveUpAt)
 	switch was := self.Standing; {
 	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt)) && another(doesBetter),
 		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && (another(cluster.Server.Sound) || view.BeyondCut(self)) && !holdsAny(view, self.Incarnation),
+		was == cluster.Parted && relieves,
 		was == cluster.Limping && calm < max(steadyAfter, limpingProof) && another(limpsLess),
 		was == cluster.Unfit && (faulty || !f.Stored): // One that joins as unfit follows an incarnation whose writes hung.
 		return was

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/inet"
 	"stayline/internal/cluster"
 )
 
@@ -36,7 +37,7 @@ func (s survey) failed() bool { return s.limit != 0 && s.rounds > s.limit }
 // answering returns up to n targets that have answered a probe, each on another host.
 func (r *Reach) answering(n int) (chosen []*target) {
 	for _, t := range r.targets {
-		sameHost := func(other *target) bool { return other.flow.Remote.Addr() == t.flow.Remote.Addr() }
+		sameHost := func(other *target) bool { return oneHost(other.flow.Remote, t.flow.Remote) }
 		if t.answers && len(chosen) < n && !slices.ContainsFunc(chosen, sameHost) {
 			chosen = append(chosen, t)
 		}
@@ -80,5 +81,8 @@ func (r *Reach) surveyRound() {
 func countHosts(ends []netip.AddrPort) (hosts, ports int) {
 	ends = slices.Compact(slices.SortedFunc(slices.Values(ends), netip.AddrPort.Compare))
 	ports = len(ends)
-	return len(slices.CompactFunc(ends, func(a, b netip.AddrPort) bool { return a.Addr() == b.Addr() })), ports
+	return len(slices.CompactFunc(ends, oneHost)), ports
 }
+
+// oneHost is true of all the phones of an office, in either family, since they fail together.
+func oneHost(a, b netip.AddrPort) bool { return inet.Source(a.Addr()) == inet.Source(b.Addr()) }

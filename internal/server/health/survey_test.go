@@ -1,8 +1,11 @@
 package health
 
 import (
+	"net/netip"
 	"testing"
 	"time"
+
+	"stayline/internal/sip"
 )
 
 func TestSlowAnswersJustAfterAnOutageAreNoCut(t *testing.T) {
@@ -22,5 +25,17 @@ func TestSlowAnswersJustAfterAnOutageAreNoCut(t *testing.T) {
 	}
 	if p.loop.Advance(2 * time.Second); !p.saidCutOff {
 		t.Error("it has not noticed a cut that lasts")
+	}
+}
+
+func TestAnOfficeOnIPv6CountsAsOneHost(t *testing.T) {
+	p := newProber(t, 0)
+	for i, phone := 0, six.Addr(); i < 2*manyHosts; i, phone = i+1, phone.Next() {
+		p.NoteInvite("", sip.Flow{Local: four, Remote: netip.AddrPortFrom(phone, 5060)})
+	}
+	p.loop.Advance(10 * time.Second)
+	p.connected = false
+	if p.loop.Advance(3 * time.Second); !p.saidFew {
+		t.Errorf("as the office went dark it found %v", p.Entry.Ends)
 	}
 }

@@ -165,5 +165,5 @@ func (r *Reach) Answered(response *sipgo.Response) bool {
 		r.OnAnswer(t.flow)
 		r.touched()
 	}
-	return i >= 0
+	return i >= 0 || r.answeredOpinion(response)
 }

@@ -37,6 +37,8 @@ type way struct {
 	// vouched is how many phones answered the last holder, until one answers here. The sample stands in for witnesses
 	// meanwhile, so that an address which comes to a server that is cut off leaves again.
 	vouched int
+	// presumed says that the last holder was lost, and so could vouch for none. Phones on UDP are then taken to have answered it.
+	presumed bool
 	// phones are a sample of those that are registered on the address, and witnesses have answered. Both are asked in turn.
 	phones, witnesses []sip.Flow
 	turn              int
@@ -75,8 +77,10 @@ func (r *Reach) followTenures() (lacks bool) {
 	for ip, address := range r.View.Addresses {
 		if r.ways.of[ip] == nil && r.sendsFrom(ip) {
 			r.ways.of[ip] = &way{epoch: address.Epoch, restsUntil: r.Now().Add(arrivalTime)}
-			if address.Planned {
-				r.ways.of[ip].vouched = address.Handover.Answering
+			if w := r.ways.of[ip]; address.Planned {
+				w.vouched = address.Handover.Answering
+			} else if w.presumed = address.Epoch > 1 && r.Entry.ProbesWork && !r.Outages.Unsettled(); w.presumed { // NATs forget in an outage.
+				w.vouched = wayWitnesses
 			}
 		}
 		w := r.ways.of[ip]
@@ -134,7 +138,8 @@ func (r *Reach) notePhones(flows []sip.Flow) {
 	}
 	for ip, w := range r.ways.of {
 		if w.vouched > 0 && len(w.witnesses) == 0 {
-			w.witnesses = slices.Clone(w.phones[:min(len(w.phones), wayWitnesses)])
+			able := slices.DeleteFunc(slices.Clone(w.phones), func(f sip.Flow) bool { return w.presumed && f.Transport != sip.UDP })
+			w.witnesses = able[:min(len(able), wayWitnesses)]
 		}
 		if len(flows) < waySample && r.sendsFrom(ip) && r.Now().Sub(r.Addresses.InheritedAt(ip)) > arrivalTime {
 			left := func(f sip.Flow) bool { return !slices.Contains(w.phones, f) }
@@ -150,6 +155,10 @@ func (r *Reach) notePhones(flows []sip.Flow) {
 func (r *Reach) AnsweredOnWay(message sipgo.Message, flow sip.Flow) bool {
 	response, is := message.(*sipgo.Response)
 	if !is || response.CSeq().MethodName != sipgo.OPTIONS {
+		if w := r.ways.of[flow.Local.Addr()]; is && w != nil && w.presumed && w.vouched > 0 && flow.Transport == sip.UDP && slices.Contains(w.phones, flow) {
+			w.witnesses = nil // The way works, and its phones may ignore probes.
+			w.forgetSilent()
+		}
 		return false
 	}
 	ours := strings.HasPrefix(response.CallID().Value(), wayCallID)

@@ -158,3 +158,20 @@ func TestAnAddressThatComesLeavesAgainOnlyIfItsPhonesAnsweredItsLastHolder(t *te
 		}
 	}
 }
+
+func TestTheHeirOfACrashPassesAnAddressOnIfOnlyItsCarrierAnswers(t *testing.T) {
+	for _, answersInvite := range []bool{false, true} {
+		o := newOffice(t, 6, 0)
+		o.View.Addresses[four.Addr()] = cluster.Address{IP: four.Addr(), Home: "lost", Holder: 1, Epoch: 2}
+		o.NoteInvite("call", carrier)
+		o.silence(func(flow sip.Flow) bool { return flow != carrier })
+		if o.loop.Advance(300 * time.Millisecond); answersInvite {
+			answer := sipgo.NewResponse(sipgo.StatusOK, "OK")
+			answer.AppendHeader(&sipgo.CSeqHeader{MethodName: sipgo.INVITE})
+			o.AnsweredOnWay(answer, o.registered[0])
+		}
+		if o.loop.Advance(4200 * time.Millisecond); len(o.givenUp) == 0 != answersInvite {
+			t.Errorf("a phone answered its re-INVITE: %t; it gave up %v", answersInvite, o.givenUp)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package health
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
+	"stayline/internal/sip"
+)
+
+// A trunk's owner cannot tell a carrier that is down from a cut of its own way there, and every server's calls depend on
+// that way. So a few others ask the carrier too, and the trunk's address moves if it answers them.
+const (
+	seconders = 3
+	// The owner may be the last to hear from a carrier that has only just returned, by up to ownersLag.
+	ownersLag = 5 * time.Second
+)
+
+var errNoCarrier = errors.New("the carrier of one of its trunks answers only other servers; check its route to that")
+
+// opinion is what a server finds of the carrier of another's trunk.
+type opinion struct {
+	target
+	answeredAt time.Time
+}
+
+// askOthersCarriers is a part of each round.
+func (r *Reach) askOthersCarriers() {
+	if r.Now().Sub(r.secondedAt) < sampleEvery || r.View.Level < level.Three {
+		return
+	}
+	before := r.opinions
+	r.secondedAt, r.opinions = r.Now(), map[string]*opinion{}
+	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
+		trunk := r.View.Trunks[name]
+		if !trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP]) {
+			continue
+		}
+		flows, own := r.Trunks.AllFlows(name), r.Addresses.Usable(trunk.IP)
+		if len(flows) == 0 || len(own) == 0 {
+			continue
+		}
+		o := before[name]
+		if o == nil {
+			o = &opinion{target: target{callID: fmt.Sprintf("reach-%016x", r.Rand.Uint64())}}
+		}
+		r.opinions[name], o.flow, o.cseq = o, flows[int(o.cseq)%len(flows)], o.cseq+1
+		o.flow.Local = netip.AddrPortFrom(own[0], o.flow.Local.Port())
+		if r.Now().Sub(o.answeredAt) > time.Duration(len(flows)+1)*sampleEvery {
+			o.answers = false
+		}
+		r.SendSIP(sip.Packet{Flow: o.flow, Data: o.options(r.View), Dial: r.TrunkHost(name)})
+	}
+	r.noteOpinions()
+}
+
+// seconds reports whether this server is one of the few that could serve an address and follow its holder in a ring.
+func (r *Reach) seconds(address cluster.Address) bool {
+	able := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
+		return s.Incarnation == address.Holder || !s.Sound() || !s.CanServe(address)
+	})
+	slices.SortFunc(able, func(a, b cluster.Server) int {
+		return cmp.Compare(a.Incarnation-address.Holder, b.Incarnation-address.Holder)
+	})
+	return slices.ContainsFunc(able[:min(len(able), seconders)], func(s cluster.Server) bool { return s.Incarnation == r.Self })
+}
+
+// answeredOpinion takes the response if it is to such a probe. A 503 counts as none, as it does for the owner.
+func (r *Reach) answeredOpinion(response *sipgo.Response) bool {
+	for _, o := range r.opinions {
+		if o.callID == response.CallID().Value() {
+			o.answers, o.answeredAt = response.StatusCode != sipgo.StatusServiceUnavailable, r.Now()
+			r.noteOpinions()
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Reach) noteOpinions() {
+	r.Entry.Reaches = nil
+	for _, name := range slices.Sorted(maps.Keys(r.opinions)) {
+		if r.opinions[name].answers {
+			r.Entry.Reaches = append(r.Entry.Reaches, name)
+		}
+	}
+}
+
+// lostCarrier is the owner's part. A carrier may have barred the address itself, so one that came with its trunk down
+// is passed on only by the first heir of a holder that gave it up.
+func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
+	elsewhere := false
+	for name, trunk := range s.View.Trunks {
+		switch {
+		case trunk.IP != address.IP:
+		case !trunk.Down():
+			t.trunksWorked[name] = true
+		case t.trunksWorked[name] || t.refusals == 1:
+			elsewhere = elsewhere || slices.ContainsFunc(s.View.SortedServers(), func(other cluster.Server) bool {
+				return !other.Fenced && slices.Contains(other.Reaches, name)
+			})
+		}
+	}
+	if t.outdoneAt = cmp.Or(t.outdoneAt, s.Now()); !elsewhere {
+		t.outdoneAt = time.Time{}
+	} else if s.Now().Sub(t.outdoneAt) > ownersLag && s.Plan.Relief(address) != 0 {
+		return errNoCarrier
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package health
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
+	"stayline/internal/sip"
+)
+
+func (o *office) trunkIsDownAt(ip netip.Addr) {
+	o.View.Level, o.TrunkHost = level.Three, func(string) string { return "" }
+	o.View.Trunks[""] = cluster.Trunk{IP: ip, Hosts: []cluster.TrunkHost{{Remote: carrier.Remote, Answered: true, Health: cluster.HostDown}}}
+}
+
+func TestAServerSaysWhetherTheCarrierOfATrunkThatIsDownAnswersIt(t *testing.T) {
+	o, others := newOffice(t, 6, 0), netip.MustParseAddr("192.0.2.200")
+	o.View.Addresses[others] = cluster.Address{IP: others, Holder: 2, Epoch: 1}
+	o.trunkIsDownAt(others)
+	for _, answers := range []bool{false, true, false} {
+		o.silence(func(flow sip.Flow) bool { return flow.Remote == carrier.Remote && !answers })
+		if o.loop.Advance(4 * sampleEvery); len(o.Entry.Reaches) == 1 != answers {
+			t.Errorf("the carrier answers: %t; it reaches %q", answers, o.Entry.Reaches)
+		}
+	}
+}
+
+func TestATrunksAddressMovesOnlyIfItsCarrierGoesOnAnsweringAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		answersFor      time.Duration
+		cameDown, moves bool
+	}{
+		"the carrier is down":       {},
+		"it has just returned":      {answersFor: ownersLag},
+		"the way is cut":            {answersFor: 2 * ownersLag, moves: true},
+		"it has barred the address": {answersFor: time.Minute, cameDown: true},
+	} {
+		o := newOffice(t, 6, 0)
+		if o.trunkIsDownAt(four.Addr()); c.cameDown {
+			o.View.Addresses[four.Addr()] = cluster.Address{IP: four.Addr(), Holder: 1, Epoch: 4, Planned: true}
+		}
+		other := o.View.Servers[2]
+		for _, span := range []time.Duration{c.answersFor, time.Minute} {
+			if other.Reaches = nil; len(o.View.Servers[2].Reaches) == 0 {
+				other.Reaches = []string{""}
+			}
+			o.View.Servers[2] = other
+			o.loop.Advance(span)
+		}
+		if len(o.givenUp) > 0 != c.moves {
+			t.Errorf("%s: it gave up %v", name, o.givenUp)
+		}
+	}
+}

@@ -8,7 +8,7 @@
 
 **Cause.** A server gave a chunk up after 10 s, and members finished a draft 11 s after its call, whether or not the disks had worked meanwhile. A call's recording was refused during a hang as a message is, and tried again only after 10 s.
 
-**Fix.** A server offers a chunk until it is taken, 16 at a time. Members that find no end mark first store a trial file, and count the 10 s from then. From level 3 only full or failing disks refuse a call's recording. Both seeds then passed.
+**Fix.** A server offers a chunk until it is taken, 16 at a time. Members that find no end mark first store a trial file, and count the 10 s from then. From level 3 only full or failing disks refuse a call's recording. Both seeds then passed, and so did seeds 3 and 4 for 300 s, on three members and on five with minio.
 
 **What was rejected.** Waiting for as long as the members say that they take no sound would never finish a draft on a full disk, which could then never be emptied.
 

@@ -41,7 +41,7 @@ func (s *step) callingBack(e CallingBack) {
 // standIn gives a call that nobody has dialled a caller to ring for. Nothing is ever sent to its anchor.
 func (s *step) standIn(shown routing.Party) {
 	s.StandIn, s.LastLeg, s.Begun = &leg.Leg{ID: callerLeg, State: leg.Preparing, Party: shown}, callerLeg, true
-	s.StandIn.Audio.Anchor, s.StandIn.Session.Remote.Codecs = s.Home.IPv4, leg.PlayerOffer
+	s.StandIn.Audio.Anchor, s.StandIn.Session.Remote.Codecs = s.Home.IPv4, leg.StandInOffer
 }
 
 // replaceStandIn makes the leg that has answered the call's caller.
@@ -111,7 +111,7 @@ func (s *step) callbackFailed(why routing.Failure) {
 func (p *scripted) leaveCallback(s *step) {
 	switch {
 	case s.owedCallback() == nil:
-	case s.Ended:
+	case s.Ended && !s.GaveAway: // Else another call goes on dialling the caller.
 		s.Record.Queues = nil
 	case p.Doing() == script.Dials:
 		s.calledBack()

@@ -62,6 +62,9 @@ func (r *recorder) settle(s *step, now talkers, index int) {
 	}
 	changed := r.Draft.Mark(s.Now, reason)
 	if reason == recording.None || reason == recording.Codec {
+		if changed && r.Untold != (talkers{}) { // A hold has kept it from them.
+			r.announce(s)
+		}
 		changed = r.seat(s, now) || changed
 		if a, b := s.leg(now[0]), s.leg(now[1]); a != nil && b != nil && s.Transfer == nil && !s.Emergency {
 			r.Recoding.Settle(a, b, s.Now, s.Now.Add(JoinTime))
@@ -134,13 +137,19 @@ func (r *recorder) seat(s *step, now talkers) bool {
 	r.Sides, r.Recoding = now, pairing.Recoding{}
 	toldByRoom := s.answersFor(r.Tenant) && s.Script.Prompt.Sounds == spoken.CallIsRecorded
 	if tenant, _ := s.Directory.Tenant(r.Tenant); tells && !toldByRoom && tenant.AnnounceRecording && !s.Emergency {
-		number := uint32(firstNotice)
-		for _, other := range s.Recorders {
-			number = max(number, other.Notice.Number+1)
-		}
-		r.Untold, r.Notice = now, media.Prompt{Number: number, Tenant: r.Tenant, Sounds: spoken.Pause + spoken.CallIsRecorded, At: media.InstantOf(s.Now)}
+		r.Untold = now
+		r.announce(s)
 	}
 	return true
+}
+
+// announce has the Untold hear the announcement from its beginning.
+func (r *recorder) announce(s *step) {
+	number := uint32(firstNotice)
+	for _, other := range s.Recorders {
+		number = max(number, other.Notice.Number+1)
+	}
+	r.Notice = media.Prompt{Number: number, Tenant: r.Tenant, Sounds: spoken.Pause + spoken.CallIsRecorded, At: media.InstantOf(s.Now)}
 }
 
 func (r *recorder) take(s *step, event Event) {
@@ -152,7 +161,7 @@ func (r *recorder) take(s *step, event Event) {
 		}
 	case Reported:
 		for i, id := range r.Untold {
-			if l := s.leg(id); l != nil && l.Audio.Anchor == e.Anchor && e.Played == r.Notice.Number {
+			if l := s.leg(id); l != nil && l.Audio.Anchor == e.Anchor && e.Played == r.Notice.Number && !l.Session.Holding {
 				r.Untold[i] = 0
 				s.Note(leg.Learnt)
 			}

@@ -139,6 +139,9 @@ func (rs *recorders) settle(s *step) {
 		rs.judge(s, s.leg(now[0]), s.leg(now[1]))
 	}
 	rs.judgeSupervisor(s)
+	for _, r := range *rs {
+		r.Absent = r.Absent && !s.answersFor(r.Tenant)
+	}
 	for i, r := range *rs {
 		r.settle(s, now, i)
 	}

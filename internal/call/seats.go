@@ -6,6 +6,7 @@ import (
 	"stayline/internal/call/leg"
 	"stayline/internal/call/order"
 	"stayline/internal/call/room"
+	"stayline/internal/call/script"
 	"stayline/internal/media"
 )
 
@@ -50,7 +51,11 @@ func (s *step) obeyInRoom(o order.Order) order.Refusal {
 		party = nil
 	}
 	cut, refusal := party.Obey(o)
-	if cut {
+	switch {
+	case !cut:
+	case s.Script.Doing() == script.Plays && o.Action != room.Remove: // It is being told that it is recorded.
+		s.Script.Verbs = s.Script.Verbs[:1]
+	default:
 		s.Script.Cut()
 	}
 	return refusal

@@ -214,6 +214,7 @@ func (s transfers) failed(failure routing.Failure) {
 // It reports whether that is so.
 func (s transfers) leftUnaware(l *leg.Leg, at time.Time) bool {
 	t, untold := s.Returned, awaitsNotify(l)
+	untold = untold || t != nil && t.ToldMade && l.Session.Holding
 	if t == nil || t.By != l.ID || t.Party.Feature || s.Ended || s.peer(l) == nil || !untold && at.After(t.Until) {
 		return false
 	}

@@ -68,6 +68,7 @@ func (y *yielding) join(own, other transfers) {
 		return
 	}
 	mirrored := &transfer.Transfer{By: held.ID, Party: held.Party, Other: own.Record.ID, Replaces: transfer.Replaces{CallID: by.CallID, Ours: by.LocalTag, Theirs: by.RemoteTag}}
+	mirrored.ToldMade = true
 	if status := other.begin(held, mirrored); status != sipgo.StatusAccepted {
 		y.finish(own.step, status)
 		return

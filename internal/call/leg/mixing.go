@@ -14,6 +14,9 @@ import (
 // opusKeypad has keys at the rate of Opus (RFC 4733 §2.1).
 var opusKeypad = sdp.Codec{Type: 110, Name: "telephone-event/48000"}
 
+// StandInOffer is for the first end of a call that nobody has dialled. It has keys for each of its codecs.
+var StandInOffer = slices.Concat(PlayerOffer, sdp.Codecs{opusKeypad})
+
 // Mixable reports whether the end talks in a codec that a mixer has.
 func (l *Leg) Mixable() bool {
 	codecs := l.Session.Codecs()

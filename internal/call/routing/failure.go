@@ -24,6 +24,8 @@ func FromStatus(status int) Failure {
 	switch status {
 	case 486, 600, 603:
 		return Failure{status, Busy.Cause}
+	case 607, 608: // The callee's screening has declined it (RFC 8197, RFC 8688).
+		return Failure{603, Busy.Cause}
 	case 404, 410, 484, 604:
 		return Failure{status, NotFound.Cause}
 	case 408, 480, 487:

@@ -68,6 +68,8 @@ type Transfer struct {
 	Left time.Time `cbor:"14,keyasint,omitzero"`
 	// Asked is when the REFER arrived. It is zero once the transferor has confirmed a NOTIFY in time.
 	Asked time.Time `cbor:"120,keyasint,omitzero" level:"1"`
+	// ToldMade says that the transferor has been told of success in advance, and can be told of no failure.
+	ToldMade bool `cbor:"170,keyasint,omitempty" level:"3"`
 }
 
 // Read returns the transfer that a REFER asks for, with its reply. The caller fills in For. It is nil if the reply is

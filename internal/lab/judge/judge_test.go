@@ -102,6 +102,7 @@ var broken = []doctored{
 	{"announcement by the incarnation that lost the address", scenario.ActionsAfterLease, func(y *story) { y.emitAfterRejoin(trace.Announcement, 20.01) }},
 	{"answer to ARP for an address that has not been handed back", scenario.ActionsAfterLease, func(y *story) { y.emitAfterRejoin("arp", 22) }},
 	{"packet from a lost address on a minority's loan", scenario.ActionsAfterLease, func(y *story) { y.emitOnLoan("s1", y.scenario.StoreMembers/2, 22.3) }},
+	{"packet long after a hand-over that followed a loan", scenario.ActionsAfterLease, func(y *story) { y.handOnAfterLoan(26.1) }},
 	{"packet a millisecond past a loan", scenario.ActionsAfterLease, func(y *story) { y.emitOnLoan("s4", y.scenario.StoreMembers, 22.401) }},
 	{"second contact at a carrier", scenario.DoubleRegistrations, func(y *story) {
 		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{Status: 200, Displaced: "sip:old"}})
@@ -312,6 +313,7 @@ func TestVerdicts(t *testing.T) {
 			y.observed.Faults[1] = judge.Fault{ID: "drain", Nodes: []ident.NodeName{"s2"}, At: at(14), End: at(14)}
 			y.gap(movedEnd, 10.3, 18)
 		}},
+		{"audio relayed after a hand-over that followed a loan", judge.Pass, func(y *story) { y.handOnAfterLoan(25.1) }},
 		{"packet from a lost address on a majority's loan", judge.Pass, func(y *story) { y.emitOnLoan("s1", y.scenario.StoreMembers/2+1, 22.3) }},
 		{"packet within a lengthened lease", judge.Pass, func(y *story) {
 			y.observed.Isolations[0].Lengthened, y.observed.Emissions[0].To = 200*time.Millisecond, at(10.18)
@@ -338,6 +340,12 @@ func (y *story) leftOver(transport string, server byte, seconds float64) *trace.
 	request := &trace.Request{End: localEnd, Method: "INFO", CSeq: 1<<16 + 5, From: sip(server), Status: 200}
 	y.log(seconds, trace.Event{Request: request})
 	return request
+}
+
+// handOnAfterLoan has a member that is behind lend the heir an address that it holds already, and gives up at 25 s.
+func (y *story) handOnAfterLoan(sentAt float64) {
+	y.change(25, judge.Change{Address: &judge.Holding{IP: ip(1), Holder: 4, Epoch: 3, Planned: true}})
+	y.emitOnLoan("s2", 1, sentAt)
 }
 
 // emitOnLoan has so many members lend the lost server's address to a standby from 22 to 22.4 s, and the standby send from it.

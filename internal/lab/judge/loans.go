@@ -3,6 +3,7 @@ package judge
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/lab/trace"
@@ -34,11 +35,14 @@ func (j *judge) onLoan(emission Emission) (lent bool, began, ended trace.Time) {
 	return len(lenders) > j.scenario.StoreMembers/2, began, ended
 }
 
-// inherited reports whether the sender of an emission has held its source since a time, or is the next to. An heir
+// relayedOn is how long P3 lets a holder relay audio after its hand-over.
+const relayedOn = time.Second
+
+// inherited reports whether the sender of an emission has held its source since a time or until just before, or is the next to. An heir
 // serves an address before the store shows that.
 func (j *judge) inherited(emission Emission, since trace.Time) bool {
 	for _, held := range j.history.addresses[emission.Source] {
-		if held.node == emission.Node && held.from >= since {
+		if held.node == emission.Node && (held.from >= since || held.from <= emission.To && emission.To.Add(-relayedOn) < held.to) {
 			return true
 		}
 		if held.from > emission.To.Add(historyLag) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 )
@@ -65,4 +67,25 @@ func TestASecondFaxOfferReachesTheOtherPartyOnce(t *testing.T) {
 		expect(w, "the answer's attributes", strings.Contains(a.Server.Text, "T38VendorInfo:agrees"), true)
 		expect(w, "an INVITE and its ACK", len(machine.Got)-before, 2)
 	})
+}
+
+func TestAFaxSoonLearnsOfARefusalThatNamesNoTime(t *testing.T) {
+	for _, status := range []int{500, 503} {
+		scripted(t, func(w *world) {
+			carrier, machine := w.carrier("first"), w.phone("100")
+			a, b := w.connect(carrier, reception, machine)
+			carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+				if strings.Contains(string(req.Body()), "t38") {
+					return status, ""
+				}
+				return 0, ""
+			}
+			machine.Codecs = []string{calltest.Fax}
+			b.Reinvite()
+			w.wait(4 * time.Second)
+			expect(w, "the answer to the fax", b.Last, 488)
+			machine.Codecs = nil
+			w.talks(a, b)
+		})
+	}
 }

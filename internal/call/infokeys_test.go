@@ -21,3 +21,17 @@ func TestThePauseAfterAnInfoKeyCountsFromItsAnswer(t *testing.T) {
 	env.Now = env.Now.Add(3 * time.Second)
 	expect(w, "those after a pause", len(machine.Step(env, call.Tick{}).Ask), 1)
 }
+
+func TestKeysAreTakenFromAPhoneThatCountsItsRequestsInTwos(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus()
+		noneRang, desk, caller := w.decoys("100", "210", "10"), w.phone("2100"), w.phone("101")
+		caller.SkipsSeq = 1
+		a := caller.Dial("500")
+		w.told(a, "main")
+		w.signal(a, "2100") // Its first step cannot be told from a lost key.
+		w.told(a, "enter_again")
+		w.putThrough(a, "main", "2100", w.signal, desk)
+		noneRang()
+	})
+}

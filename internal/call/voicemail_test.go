@@ -349,3 +349,11 @@ func TestAVisitEndsWithItsPermission(t *testing.T) {
 		w.choose(member, "mailbox_menu", "2", "failure")
 	})
 }
+
+func TestAMailboxCodeMayEndInAPoundSign(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(withMailboxes)
+		w.told(w.phone("101").Dial("*97%23"), "enter_pin")
+		w.told(w.phone("100").Dial("*98%23"), "enter_mailbox")
+	})
+}

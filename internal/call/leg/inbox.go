@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"cmp"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -152,7 +153,7 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 	case server.Seq < s.NextRemote:
 		s.Replies.give(s.Side, server, Reply{Status: sipgo.StatusInternalServerError})
 	default:
-		s.skipped = s.NextRemote != 0 && server.Seq > s.NextRemote && server.Seq-s.NextRemote < maxSkipped
+		s.skipped = s.skips(server.Seq)
 		s.NextRemote, s.Path.Proxy = server.Seq+1, path.Proxy{}
 		if req.Method != sipgo.PRACK {
 			s.Life.UsedDialog(s.arrival(e))
@@ -163,6 +164,16 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.Route().followPhone(e.Flow)
 		s.newRequest(req, server, e)
 	}
+}
+
+// skips reports whether requests may be missing before a new one. Some ends always count in larger steps (RFC 3261 §12.2.2).
+func (s Inbox) skips(seq uint32) bool {
+	if s.NextRemote == 0 {
+		return false
+	}
+	step, usual := seq-s.NextRemote+1, cmp.Or(s.leastStep, 1)
+	s.leastStep = min(step, cmp.Or(s.leastStep, step))
+	return usual < step && step <= maxSkipped
 }
 
 func (s Inbox) arrival(e Received) liveness.Arrival {

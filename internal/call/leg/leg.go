@@ -84,6 +84,7 @@ type Leg struct {
 	Replacement Replacement `cbor:"70,keyasint,omitzero"`
 
 	savedSeq    uint32          // Seq, as of the last save that anything waited for.
+	leastStep   uint32          // The least by which the end's CSeq has risen.
 	probeAt     time.Time       // When the end is next asked whether it is there.
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.

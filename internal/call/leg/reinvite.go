@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
+	"stayline/internal/sip"
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
 	"stayline/internal/sip/txn"
@@ -18,6 +19,8 @@ const (
 	maxRefusals = 30
 	// maxEarlyRefusals bounds those of a caller who may not have had our 200 yet.
 	maxEarlyRefusals = 5
+	// maxIdleRefusals bounds those that name no time for another try, while the other end waits for the answer to its offer.
+	maxIdleRefusals = 2
 )
 
 // outdated reports whether the end has no audio until it accepts a re-INVITE.
@@ -130,6 +133,8 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		s.want(0)
 	case s.Timer.Raise(res), status == sipgo.StatusRequestTerminated && s.Reinvite.Refusals == 1: // It may be hanging up.
 		s.want(0)
+	case s.Reinvite.Refusals > maxIdleRefusals && s.keepsPeerWaiting(res):
+		s.refused()
 	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):
 		s.want(session.RetryWait(res, s.Rand))
 	case s.Path.OffPin: // The carrier may have refused only our address.
@@ -137,6 +142,13 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 	default:
 		s.refused()
 	}
+}
+
+// keepsPeerWaiting reports whether a refusal of the peer's codecs gives no hope. Gateways refuse T.38 with 500 or 503 too.
+func (s offers) keepsPeerWaiting(res *sipgo.Response) bool {
+	_, passing := sip.RetryAfter(res)
+	far := s.far()
+	return !passing && !dialogFailed(res.StatusCode) && far.waits() && !s.urgent() && !s.Path.StaleContact
 }
 
 func (s offers) accepted(out *Outgoing, res *sipgo.Response) {

@@ -252,8 +252,11 @@ func (r router) dial(tenant, dialled string) Target {
 	if target, exists := r.extension(tenant, dialled); exists {
 		return target
 	}
-	if dialled == directory.OwnMailboxCode || dialled == directory.AnyMailboxCode {
-		return Target{Kind: Login, Tenant: tenant, Name: dialled, Ring: scriptRing}
+	if code := strings.TrimSuffix(dialled, "#"); code == directory.OwnMailboxCode || code == directory.AnyMailboxCode {
+		if target, exists := r.extension(tenant, code); exists {
+			return target
+		}
+		return Target{Kind: Login, Tenant: tenant, Name: code, Ring: scriptRing}
 	}
 	// An extension's own name may have a dot or a dash, but whoever writes 9-911 does not mean extension 9911.
 	digits := bare(dialled)

@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"net/http"
 	"strings"
 	"time"
 	"unicode"
@@ -64,9 +65,9 @@ func signatureFields(m sipgo.Message) (fields txn.Fields) {
 	return fields
 }
 
-// signatureIn returns nil unless the INVITE has one.
+// signatureIn returns nil unless a carrier's INVITE has one. A feature server acts for a tenant, which may assert only its own numbers.
 func signatureIn(req *sipgo.Request, trunk directory.Trunk) *signed {
-	if trunk.Name == "" {
+	if trunk.Name == "" || trunk.IsFeatureServer() {
 		return nil
 	}
 	fields := signatureFields(req)
@@ -89,6 +90,7 @@ func isNumber(user string) bool { return strings.ContainsFunc(user, unicode.IsDi
 // signature is our own for one leg. It is stored only as part of the INVITE, so an heir asks again.
 type signature struct {
 	attestation shaken.Attestation
+	at          time.Time
 	identity    string
 	given       bool
 }
@@ -107,7 +109,7 @@ func (d *dialler) askSignatures(s *step) {
 			if d.signatures == nil {
 				d.signatures = map[LegID]*signature{}
 			}
-			d.signatures[l.ID] = &signature{attestation: claims.Attestation}
+			d.signatures[l.ID] = &signature{attestation: claims.Attestation, at: claims.At}
 			s.out.Requests = append(s.out.Requests, Sign{l.ID, claims})
 		}
 	}
@@ -135,13 +137,13 @@ func (d *dialler) signed(e Signed) {
 
 func (own *signature) awaited() bool { return own != nil && !own.given }
 
-// putOn returns the header for the leg's INVITE, and notes it for the record.
+// putOn returns the headers for the leg's INVITE (RFC 8224 §6.1), and notes the attestation for the record.
 func (own *signature) putOn(l *leg.Leg) (fields txn.Fields) {
 	if own == nil || own.identity == "" {
 		return ""
 	}
 	l.Place.Attestation = string(own.attestation)
-	return fields.With("Identity", own.identity)
+	return fields.With("Date", own.at.UTC().Format(http.TimeFormat)).With("Identity", own.identity)
 }
 
 // takeSignature reports whether a response is an outside signer's. Its signature then goes to the route's next trunks. Its Contact is

@@ -19,6 +19,7 @@ type outsiders struct {
 	keyless, pushFails bool
 	fetchTime          time.Duration
 	pushes             []push.Notice
+	verified           shaken.Invite // The last.
 }
 
 func (w *world) serveOutsiders(request call.Request, later func(call.Event)) {
@@ -30,6 +31,7 @@ func (w *world) serveOutsiders(request call.Request, later func(call.Event)) {
 		}
 		w.after(10*time.Millisecond, func() { later(signed) })
 	case call.Verify:
+		w.verified = r.Invite
 		outcome, level, _ := strings.Cut(r.Identities[0], ".")
 		w.after(w.fetchTime, func() {
 			later(call.Verified{Verdict: shaken.Verdict{Outcome: shaken.Outcome(outcome), Attestation: shaken.Attestation(level)}})
@@ -173,4 +175,34 @@ func TestAHiddenCallersForwardAssertsTheNumberInItsToken(t *testing.T) {
 		expect(w, "the signed number", strings.Contains(calltest.Header(w.rings(to).Invite, "P-Asserted-Identity"), "+14155550123"), true)
 		expect(w, "its privacy", calltest.Header(to.Calls[0].Invite, "Privacy"), "id")
 	})
+}
+
+func TestAFeatureServersIdentityAssertsNothing(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) { shakenTrunks(f); office(f) })
+		pbx := w.carrier("pbx")
+		pbx.User, pbx.Headers = "100", "Identity: x\r\nP-Asserted-Identity: <tel:+12025550111>\r\n"
+		_, b := w.connect(pbx, outside, w.carrier("first"))
+		expect(w, "what the carrier is told", told(b, "Identity", "P-Asserted-Identity"), outside+"|A"+reception+outside+"|<sip:"+reception+"@first.test>")
+	})
+}
+
+func TestASignedInviteHasTheDateOfItsSignature(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(shakenTrunks)
+		_, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		expect(w, "the date", calltest.Header(b.Invite, "Date"), "Thu, 01 Jan 2026 09:00:00 GMT")
+	})
+}
+
+func TestAHiddenCallerIsVerifiedByItsAssertedNumber(t *testing.T) {
+	for user, want := range map[string]string{"anonymous": "+12025550111", "+12025550122": "+12025550122", "bank": "bank"} {
+		scripted(t, func(w *world) {
+			w.provision(shakenTrunks)
+			carrier := w.carrier("first")
+			carrier.User, carrier.Headers = user, "Identity: passed.A\r\nP-Asserted-Identity: <tel:+12025550111>\r\n"
+			w.connect(carrier, reception, w.phone("100"))
+			expect(w, "the number that is compared", w.verified.From, want)
+		})
+	}
 }

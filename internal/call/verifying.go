@@ -48,6 +48,9 @@ func (s *step) startVerifying(req *sipgo.Request, caller *leg.Leg, called string
 		s.Verifying = &verification{Invite: shaken.Invite{
 			Identities: identities, From: caller.Party.Number, Called: called, Asserted: signature.From, To: signature.To, At: s.Now,
 		}}
+		if caller.Party.Withheld && !isNumber(caller.Party.Number) { // No number is shown that could differ from the signed one.
+			s.Verifying.Invite.From = signature.From
+		}
 		if !strings.EqualFold(sip.Value(req, "Priority"), "psap-callback") { // An emergency service calls back (RFC 7090).
 			s.Verifying.Until = s.Now.Add(verifyTime)
 		}

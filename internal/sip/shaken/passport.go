@@ -11,6 +11,9 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/google/uuid"
+	"github.com/nyaruka/phonenumbers"
+
+	"stayline/internal/sip"
 )
 
 const (
@@ -61,10 +64,27 @@ type passport struct {
 	} `json:"dest"`
 }
 
-func (p *passport) from(number string) bool { return canonical(p.Orig.TN) == canonical(number) }
+func (p *passport) from(number string) bool { return names(p.Orig.TN, number) }
 
 func (p *passport) to(number string) bool {
-	return slices.ContainsFunc(p.Dest.TN, func(tn string) bool { return canonical(tn) == canonical(number) })
+	return slices.ContainsFunc(p.Dest.TN, func(tn string) bool { return names(tn, number) })
+}
+
+// names reports whether a token's number is a call's. Either may lack the 1 of North America, and the token's may have a
+// carrier's routing prefix. One that is somebody's number as it stands means only that.
+func names(claimed, number string) bool {
+	const americanDigits = 10
+	claimed = canonical(claimed)
+	if claimed == canonical(number) || len(number) == americanDigits && claimed == "1"+number {
+		return true
+	}
+	short := len(claimed) == americanDigits && "+1"+claimed == number
+	prefixed := isPublic(number) && len(canonical(number)) > americanDigits && strings.HasSuffix(claimed, canonical(number))
+	if !short && !prefixed {
+		return false
+	}
+	own, err := phonenumbers.Parse("+"+claimed, "")
+	return err != nil || !phonenumbers.IsValidNumber(own)
 }
 
 // fit returns the outcome for the call if the signature is good.
@@ -82,7 +102,19 @@ func (p *passport) fit(call Invite) Outcome {
 	return WrongNumber
 }
 
-// tokenOf returns the token of an Identity header, unless the header says that it is of another kind than SHAKEN (RFC 8224 §4).
+// tokensIn returns the SHAKEN tokens of Identity headers, each of which may be a list.
+func tokensIn(headers []string) (tokens []string) {
+	for _, header := range headers {
+		for _, identity := range sip.Items(header) {
+			if token, shaken := tokenOf(identity); shaken {
+				tokens = append(tokens, token)
+			}
+		}
+	}
+	return tokens
+}
+
+// tokenOf returns the token of one identity, unless that is of another kind than SHAKEN (RFC 8224 §4), which has no compact form.
 func tokenOf(identity string) (token string, shaken bool) {
 	token, params, _ := strings.Cut(identity, ";")
 	for param := range strings.SplitSeq(params, ";") {
@@ -90,14 +122,14 @@ func tokenOf(identity string) (token string, shaken bool) {
 			return "", false
 		}
 	}
-	return strings.TrimSpace(token), true
+	token = strings.TrimSpace(token)
+	return token, !strings.HasPrefix(token, "..")
 }
 
 // Origin returns the caller's number in the first SHAKEN token that has one, without checking that.
 func Origin(identities []string) string {
-	for _, identity := range identities {
+	for _, token := range tokensIn(identities) {
 		var claims passport
-		token, _ := tokenOf(identity)
 		if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err == nil && isPublic("+"+canonical(claims.Orig.TN)) {
 			return "+" + canonical(claims.Orig.TN)
 		}
@@ -109,10 +141,9 @@ func Origin(identities []string) string {
 // It may wait for a certificate, for up to fetchTime.
 func (s *Service) Verify(ctx context.Context, call Invite) Verdict {
 	verdict := Verdict{Outcome: Unsigned}
-	for _, identity := range call.Identities {
-		token, shaken := tokenOf(identity)
-		if !shaken || verdict.Outcome == Passed {
-			continue
+	for _, token := range tokensIn(call.Identities) {
+		if verdict.Outcome == Passed {
+			break
 		}
 		next := s.verify(ctx, token, call)
 		if next.Outcome == Passed || next.Outcome != Unsigned && (verdict.Outcome == Unsigned || verdict.Outcome == Malformed) {

@@ -219,3 +219,37 @@ func TestAGoodTokenPassesWhateverComesBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNumbersAreComparedHoweverTheyAreWritten(t *testing.T) {
+	s := open(t)
+	for _, c := range []struct {
+		orig, dest, shown string
+		want              Outcome
+	}{
+		{from, to, "2025550100", Passed},
+		{"2025550100", "2025550199", from, Passed},
+		{from, "9990" + to[1:], from, Passed},
+		{from, to, "5550100", WrongNumber},
+		{from, to, "+2025550100", WrongNumber},
+		{"+6562345678", to, "+16562345678", WrongNumber}, // One is in Singapore, and the other in Florida.
+		{"+4915123456789", to, "+15123456789", WrongNumber},
+	} {
+		identity, err := s.Sign(Claims{From: c.orig, To: c.dest, Attestation: Full, At: time.Now()})
+		nettest.Must(t, err)
+		if got := s.Verify(t.Context(), Invite{Identities: []string{identity}, From: c.shown, Called: to, At: time.Now()}); got.Outcome != c.want {
+			t.Errorf("%+v: %v", c, got)
+		}
+	}
+}
+
+func TestATokenIsFoundBesideOtherKinds(t *testing.T) {
+	const compact = "..c2ln;info=<https://certs.test/a,b.pem>"
+	s := open(t)
+	call := signedBy(t, s)
+	for header, want := range map[string]Outcome{compact: Unsigned, compact + ", " + call.Identities[0]: Passed, "a.b.c;ppt=div," + call.Identities[0]: Passed} {
+		call.Identities = []string{header}
+		if got := s.Verify(t.Context(), call); got.Outcome != want || (Origin(call.Identities) == from) != (want == Passed) {
+			t.Errorf("%.50s: %v from %q", header, got, Origin(call.Identities))
+		}
+	}
+}

@@ -96,7 +96,11 @@ func choose(w script.World, menu directory.Menu, keys string) (to directory.Dest
 
 // mayBeEntered reports whether keys are an extension that any outside caller may reach.
 func mayBeEntered(w script.World, keys string) bool {
+	forColleagues := func(t routing.Target) bool {
+		room, _ := w.Directory.Room(t.Tenant, t.Name)
+		return t.Emergency || t.Kind == routing.Room && t.Tenant == w.Tenant && room.PIN == "" && t.Number == ""
+	}
 	named, exists := w.Directory.Named(w.Tenant, keys)
 	return exists && (named.Kind == directory.KindPhone || named.Kind == directory.KindGroup || named.Kind == directory.KindMenu) &&
-		!routing.MayReachEmergency(w.Directory, routing.Follow(w.Directory, w.Tenant, directory.Destination(keys)))
+		!routing.MayReach(w.Directory, routing.Follow(w.Directory, w.Tenant, directory.Destination(keys)), forColleagues)
 }

@@ -26,10 +26,19 @@ func earlier(dir directory.Directory, tenant, extension string) uint64 {
 }
 
 func named(dir notes.Directory, tenant, extension string, earlier uint64) Room {
-	if earlier > 0 {
-		extension = fmt.Sprintf("%s~%d", extension, earlier)
+	return Room(notes.TenantOf(dir, tenant).Key("room/" + nameAfter(extension, earlier) + "/"))
+}
+
+// Name is what orders call the present room at an extension.
+func Name(dir directory.Directory, tenant, extension string) string {
+	return nameAfter(extension, earlier(dir, tenant, extension))
+}
+
+func nameAfter(extension string, earlier uint64) string {
+	if earlier == 0 {
+		return extension
 	}
-	return Room(notes.TenantOf(dir, tenant).Key("room/" + extension + "/"))
+	return fmt.Sprintf("%s~%d", extension, earlier)
 }
 
 // Meeting lasts for as long as a room has a party. Its note stays until the next one replaces it.

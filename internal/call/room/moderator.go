@@ -28,7 +28,7 @@ func (p *Party) lock(w script.World, last script.Outcome) []script.Verb {
 
 // command mutes all who are no moderators, or removes the last of them to have joined. It says so once their calls have saved that.
 func (p *Party) command(w script.World, last script.Outcome) []script.Verb {
-	tell, done := order.ForCalls{Order: order.Order{Tenant: w.Tenant, Action: Mute, To: p.Extension}}, spoken.OthersMuted
+	tell, done := order.ForCalls{Order: order.Order{Tenant: w.Tenant, Action: Mute, To: p.roomName()}}, spoken.OthersMuted
 	for _, note := range last.Page.Notes {
 		if seat, call := note.Holder(); !isModerators(seat) {
 			tell.Calls = append(tell.Calls, call)

@@ -15,7 +15,7 @@ import (
 	"stayline/internal/media/spoken"
 )
 
-// The orders to a party. Their To is the room's extension.
+// The orders to a party. Their To is the room's Name.
 const (
 	Mute   order.Action = "mute"
 	Unmute order.Action = "unmute"
@@ -70,6 +70,8 @@ func (p *Party) room(w script.World) Room {
 	return named(w.Directory, w.Tenant, p.Extension, p.Earlier)
 }
 
+func (p *Party) roomName() string { return nameAfter(p.Extension, p.Earlier) }
+
 func (p *Party) seated() bool { return p != nil && p.Stage >= sitting && p.Stage != removed }
 
 // Mix returns the seat of a party, which may be nil.
@@ -94,7 +96,7 @@ func (p *Party) Summary() *cluster.InRoom {
 // Obey takes an order for a party, which may be nil. It reports whether the verbs in progress are to give way.
 func (p *Party) Obey(o order.Order) (cut bool, _ order.Refusal) {
 	switch {
-	case !p.seated() || p.Extension != o.To:
+	case !p.seated() || p.roomName() != o.To:
 		return false, "the call is not in that room"
 	case o.Action == Remove:
 		p.Stage = removed

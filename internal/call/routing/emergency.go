@@ -49,6 +49,11 @@ func IsEmergency(dir directory.Directory, first Target, now time.Time) bool {
 // MayReachEmergency reports whether a call to a target could come to an emergency number although nobody asks for that: at any
 // hour, and whoever fails to answer on the way. Whatever chooses a destination for somebody else asks here.
 func MayReachEmergency(dir directory.Directory, first Target) bool {
+	return MayReach(dir, first, func(t Target) bool { return t.Emergency })
+}
+
+// MayReach is the same for any kind of target.
+func MayReach(dir directory.Directory, first Target, sought func(Target) bool) bool {
 	type way struct {
 		tenant  string
 		to      directory.Destination
@@ -56,7 +61,7 @@ func MayReachEmergency(dir directory.Directory, first Target) bool {
 	}
 	var ways []way
 	followed := map[way]bool{}
-	for target, grouped := first, false; !target.Emergency; ways = ways[1:] {
+	for target, grouped := first, false; !sought(target); ways = ways[1:] {
 		follow := func(grouped bool, all ...directory.Destination) {
 			for _, to := range all {
 				if next := (way{target.Tenant, to, grouped}); to != "" && !followed[next] {

@@ -29,13 +29,21 @@ func roomRoutes(r router, s roomsAPI) {
 	register(r, route{pattern: "DELETE " + party, summary: "Remove a party from its room", access: tenants}, s.removeParty)
 }
 
-func (s roomsAPI) room(ctx context.Context, in InTenant) (room.Room, error) {
+// directoryWith returns the latest directory, if that has the room.
+func (s roomsAPI) directoryWith(ctx context.Context, in InTenant) (*directory.Snapshot, error) {
 	dir, err := s.provisioning.latest(ctx)
+	if err == nil {
+		_, err = find(ctx, dir, directory.Ref{Kind: directory.KindRoom, Tenant: in.Tenant, Name: in.Name})
+	}
+	return dir, err
+}
+
+func (s roomsAPI) room(ctx context.Context, in InTenant) (room.Room, error) {
+	dir, err := s.directoryWith(ctx, in)
 	if err != nil {
 		return "", err
 	}
-	_, err = find(ctx, dir, directory.Ref{Kind: directory.KindRoom, Tenant: in.Tenant, Name: in.Name})
-	return room.Of(dir, in.Tenant, in.Name), err
+	return room.Of(dir, in.Tenant, in.Name), nil
 }
 
 // read returns a room's last meeting, with the condition that this has not changed, and then its parties' holds.
@@ -124,10 +132,11 @@ type muteInput struct {
 }
 
 func (s roomsAPI) orderParty(ctx context.Context, in PartyName, action order.Action) (*none, error) {
-	if _, err := s.room(ctx, in.InTenant); err != nil {
+	dir, err := s.directoryWith(ctx, in.InTenant)
+	if err != nil {
 		return nil, err
 	}
-	return nil, s.order(ctx, OrderTo{ID: in.ID, Keyed: in.Keyed, Tenant: in.Tenant}, order.Order{Action: action, To: in.Name})
+	return nil, s.order(ctx, OrderTo{ID: in.ID, Keyed: in.Keyed, Tenant: in.Tenant}, order.Order{Action: action, To: room.Name(dir, in.Tenant, in.Name)})
 }
 
 func (s roomsAPI) muteParty(ctx context.Context, in *muteInput) (*none, error) {

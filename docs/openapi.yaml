@@ -256,6 +256,9 @@ components:
           type: string
         name:
           type: string
+        owner:
+          description: The tenant that has a number after the change.
+          type: string
         tenant:
           type: string
       required:
@@ -542,6 +545,9 @@ components:
           type:
             - array
             - "null"
+        preview:
+          description: Of a dry run, for the import that follows it.
+          type: string
         rows:
           format: int64
           type: integer
@@ -3801,6 +3807,14 @@ paths:
           schema:
             description: Check the file and show the difference, but change nothing.
             type: boolean
+        - description: That of a dry run. The answer is 412 if anything that the file would change has changed since.
+          explode: false
+          in: query
+          name: preview
+          schema:
+            description: That of a dry run. The answer is 412 if anything that the file would change has changed since.
+            maxLength: 255
+            type: string
       requestBody:
         content:
           text/csv:

@@ -28,6 +28,8 @@ type Options struct {
 	DryRun  bool
 	// Allow, if set, may refuse the change, given the version to which it would apply.
 	Allow func(*directory.Snapshot) error
+	// Confirm, if set, may refuse it for what it would do to that version.
+	Confirm func(directory.Diff) error
 	// Prepare, if set, is called with that version once the change is accepted, and before it is stored.
 	Prepare func(*directory.Snapshot) error
 	// Progress, if set, is told how many of the change's chunks are stored.
@@ -85,6 +87,11 @@ func (p *Provisioning) attempt(ctx context.Context, change directory.Change, opt
 		}
 	}
 	next, diff, refusal := base.snapshot.With(change)
+	if refusal == nil && options.Confirm != nil {
+		if err := options.Confirm(diff); err != nil {
+			return Outcome{}, err
+		}
+	}
 	outcome := Outcome{base.Version, diff}
 	switch {
 	case decided != nil && refusal == nil:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/call/queue"
 	"stayline/internal/ledger"
@@ -46,6 +47,8 @@ type Report struct {
 	Agents     int `json:"agents"`
 	AgentsIn   int `json:"agents_in" doc:"Those that are logged in, not paused, and can be rung."`
 	AgentsFree int `json:"agents_free"`
+
+	baseline outcomes // What Counts leave out.
 }
 
 var (
@@ -83,7 +86,7 @@ func CountsIn(found ledger.Tallied, n int, now time.Time) (c Counts) {
 
 // Reports describes some of the tenant's queues.
 func (c Centre) Reports(ctx context.Context, queues []directory.Queue) ([]Report, error) {
-	found, err := ledger.Get(ctx, c.Log, Tally(c.tenant(), queues))
+	found, baselines, err := c.tally(ctx, queues)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +107,8 @@ func (c Centre) Reports(ctx context.Context, queues []directory.Queue) ([]Report
 	}
 	reports := make([]Report, len(queues))
 	for i, q := range queues {
-		reports[i] = Report{c.Tenant, q.Extension, q.Name, CountsIn(found, i, c.Now), len(q.Agents), in[q.Extension], free[q.Extension]}
+		baseline, _ := codec.Decode[outcomes](baselines[i]) // The first queue at an extension has none.
+		reports[i] = Report{c.Tenant, q.Extension, q.Name, CountsIn(found, i, c.Now).less(baseline), len(q.Agents), in[q.Extension], free[q.Extension], baseline}
 	}
 	return reports, nil
 }

@@ -93,10 +93,11 @@ func (c Centre) ReportsSince(ctx context.Context, queues []directory.Queue, midn
 	}
 	reports, err := c.Reports(ctx, queues)
 	for i, report := range reports {
+		earlier := before[report.Extension].beyond(report.baseline)
 		if read < quarterOf(midnight) { // The reading is about to be taken.
-			before[report.Extension] = report.outcomes()
+			earlier = report.outcomes()
 		}
-		reports[i].Counts = report.less(before[report.Extension])
+		reports[i].Counts = report.less(earlier)
 	}
 	return reports, err
 }
@@ -142,7 +143,7 @@ func (c Centre) read(ctx context.Context, lastRound quarter) ([]notes.Result, er
 	if err != nil {
 		return nil, err
 	}
-	next := maps.Clone(last) // A queue that is deleted and made again counts on.
+	next := maps.Clone(last) // A deleted queue's counts stay, as the next one's baseline.
 	for i, q := range queues {
 		if now := CountsIn(found, i, c.Now).outcomes(); now != last[q.Extension] {
 			next[q.Extension] = now

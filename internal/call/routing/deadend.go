@@ -2,6 +2,14 @@ package routing
 
 import "stayline/internal/provision/directory"
 
+// DeadEndToTenant is DeadEnd as the tenant may be told it. It takes another tenant's number for an outside one.
+func DeadEndToTenant(dir directory.Directory, tenant, extension string, to directory.Destination) (reason string) {
+	if target := Follow(dir, tenant, to); target.Number != "" && target.Tenant != tenant {
+		dir = directory.Without(dir, target.Tenant)
+	}
+	return DeadEnd(dir, tenant, extension, to)
+}
+
 // DeadEnd is a directory.ForwardCheck. A number that only lacks a route is no dead end, since the operator may add that later.
 func DeadEnd(dir directory.Directory, tenant, extension string, to directory.Destination) (reason string) {
 	target := Follow(dir, tenant, to)

@@ -105,15 +105,19 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 		return api.Changed{}, err
 	}
 	change.Level, change.By = s.View().Level, grantOf(ctx).Tenant
-	options.Prepare = func(snapshot *directory.Snapshot) error { return s.forgetFormerAgents(ctx, snapshot, change) }
+	options.Prepare = func(snapshot *directory.Snapshot) error {
+		return cmp.Or(s.forgetFormerAgents(ctx, snapshot, change), s.forgetFormerQueues(ctx, snapshot, change))
+	}
 	change, err := s.datingNamesakes(ctx, change)
 	if err != nil {
 		return api.Changed{}, err
 	}
-	change.CheckForward = routing.DeadEnd
+	if change.CheckForward = routing.DeadEnd; change.By != "" {
+		change.CheckForward = routing.DeadEndToTenant
+	}
 	outcome, err := s.Provisioning.Apply(ctx, change, options)
 	if err == nil && outcome.Diff.Deleted > 0 {
-		err = revokeOrphans(ctx, s.Store, tokens, s.Provisioning.Current())
+		err = s.revokeStoredOrphans(ctx, store.Query{Key: tokenPrefix, Prefix: true})
 	}
 	changed := api.Changed{Version: uint64(outcome.Version), Diff: outcome.Diff}
 	if err != nil || options.DryRun {

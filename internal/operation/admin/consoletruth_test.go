@@ -19,6 +19,7 @@ func TestThePageSavesWhatWasTypedOrPreviewedOrAsks(t *testing.T) {
 	must(0, chromedp.Run(chromium))
 	for name, test := range map[string]func(manager, api.Token){
 		"names": manager.typesNames, "an emptied forward": manager.emptiesAForward, "an old preview": manager.importsLate,
+		"a change just before the import": manager.importsJustAfterAChange, "a number that moves": manager.previewsAMove,
 		"hours": manager.typesHours, "back and a refused greeting": manager.leavesAMenu,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,6 +71,36 @@ func (m manager) importsLate(token api.Token) {
 	m.stored("/v1/tenants/acme/phones/101", `"name":"Anne"`)
 }
 
+func (m manager) importsJustAfterAChange(token api.Token) {
+	m.visit(token, "setup/import", "Import")
+	m.upload("file", "phones.csv", []byte("tenant,domain,extension,name,password\nacme,acme.example,101,Ann,another long secret\n"))
+	m.press("main form > button")
+	m.shows(".preview", "To update: 1.")
+	m.on(".preview .primary", `const plain = window.fetch;
+		window.fetch = (url, ...rest) => !String(url).includes("dry_run=false") ? plain(url, ...rest) :
+			new Promise((go) => (window.letGo = go)).then(() => (window.fetch = plain)(url, ...rest));
+		e.click()`)
+	m.until("!!window.letGo")
+	must(m.text(m.client, "PATCH", "/v1/tenants/acme/phones/101", `{"name":"Anne"}`))
+	m.on(".preview", "window.letGo()")
+	m.shows(".preview", "Nothing was imported")
+	m.stored("/v1/tenants/acme/phones/101", `"name":"Anne"`)
+
+	must(m.text(m.client, "PATCH", joanna, `{"name":"Jo"}`)) // The sheet does not touch that phone.
+	m.press(".preview .primary")
+	m.shows("main", "The sheet was imported")
+	m.stored("/v1/tenants/acme/phones/101", `"name":"Ann"`)
+}
+
+func (m manager) previewsAMove(token api.Token) {
+	m.visit(token, "setup/import", "Import")
+	m.on(fieldAt("kind")+" select", `e.value = "numbers"; for (const kind of ["input", "change"]) e.dispatchEvent(new Event(kind, {bubbles: true}))`)
+	m.press(fieldAt("move_numbers") + " input")
+	m.upload("file", "numbers.csv", []byte("tenant,number,destination\nacme,+12025550200,100\n"))
+	m.press("main form > button")
+	m.shows(".preview table", "+12025550200", "acme")
+}
+
 func (m manager) typesHours(token api.Token) {
 	const group = "/v1/tenants/acme/groups/200"
 	must(m.text(m.client, "PUT", group, `{"members":["100"],"hours":{"time_zone":"UTC","open":["mon 09:00-17:00"],"closed":"101","holidays":["12-24..01-02"]}}`))
@@ -114,9 +145,32 @@ func TestThePageShowsWhatIsTrue(t *testing.T) {
 	chromium := browser(t)
 	for name, test := range map[string]func(stage){
 		"a wrong clock": clockIsTheClusters, "partial counts": countsArePartial, "drained servers": drainsAreAWarning, "a view without its slash": viewIsNoToken,
+		"a registrar that is unavailable": phoneRegistersAgain,
 	} {
 		t.Run(name, func(t *testing.T) { test(newStage(chromium, t)) })
 	}
+}
+
+func phoneRegistersAgain(s stage) {
+	s.visit("calls")
+	s.do(chromedp.Evaluate(`
+		window.states = [];
+		const answers = ["503 Service Unavailable\r\nRetry-After: 7", "200 OK"];
+		window.WebSocket = class {
+			static OPEN = 1;
+			readyState = 1;
+			constructor() { queueMicrotask(() => this.onopen()); }
+			send(request) {
+				if (request.startsWith("REGISTER")) queueMicrotask(() => this.onmessage({data: request.replace(/.*/, "SIP/2.0 " + answers.shift())}));
+			}
+		};
+		void import("./assets/phone/sip.js").then(({Agent}) =>
+			new Agent({extension: "100", domain: "acme.example", servers: ["127.0.0.1"]}, () => {}, (state) => states.push(state)))`, nil))
+	s.until("states.length > 0")
+	s.pass(6 * time.Second)
+	s.check("it waits, and does not blame the password", `states.join() === "unavailable"`)
+	s.pass(2 * time.Second)
+	s.until(`states.join() === "unavailable,registered"`)
 }
 
 func clockIsTheClusters(s stage) {

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"errors"
+	"net/http"
+	"slices"
 	"strings"
 
 	"stayline/internal/operation/admin/api"
@@ -19,6 +21,7 @@ type importInput struct {
 	Tenant      string `query:"tenant" doc:"For a file that names none."`
 	MoveNumbers bool   `query:"move_numbers" doc:"Let a number pass from one tenant to another."`
 	DryRun      bool   `query:"dry_run" doc:"Check the file and show the difference, but change nothing."`
+	Preview     string `query:"preview" maxLength:"255" doc:"That of a dry run. The answer is 412 if anything that the file would change has changed since."`
 	RawBody     []byte `contentType:"text/csv"`
 }
 
@@ -35,11 +38,20 @@ func (s *provisioningAPI) importSheet(ctx context.Context, in *importInput) (api
 		return api.Imported{}, err
 	}
 	file.Change.MoveNumbers = in.MoveNumbers
-	changed, err := s.apply(ctx, file.Change, provision.Options{DryRun: in.DryRun})
+	changed, err := s.apply(ctx, file.Change, provision.Options{DryRun: in.DryRun, Confirm: func(diff directory.Diff) error {
+		if in.Preview != "" && !slices.Contains(s.tagsOf(diff.Basis), in.Preview) {
+			return refuse(http.StatusPreconditionFailed, "nothing was imported, because somebody has made a change since the preview")
+		}
+		return nil
+	}})
 	if problems, wrong := errors.AsType[directory.Problems](err); wrong {
 		err = sheetProblems(errors.Unwrap(file.Explain(refusalFor(problems))))
 	}
-	return api.Imported{Changed: changed, Rows: len(file.Change.Phones) + len(file.Change.Numbers), Format: file.Format, Ignored: file.Ignored, Notes: file.Notes}, err
+	imported := api.Imported{Changed: changed, Rows: len(file.Change.Phones) + len(file.Change.Numbers), Format: file.Format, Ignored: file.Ignored, Notes: file.Notes}
+	if in.DryRun {
+		imported.Preview = s.tagsOf(changed.Basis)[0]
+	}
+	return imported, err
 }
 
 // sheetProblems has one problem for each line of an error, which names its place in the file.

@@ -55,6 +55,9 @@ func (s *tokensAPI) issueToken(ctx context.Context, in *issueInput) (issued api.
 	result, err := s.provisioning.Provisioning.Once(ctx, id, store.Txn{
 		If: []store.Cond{{Key: key}}, Then: []store.Op{{Key: key, Value: codec.Encode(storedToken{grant, hashToken(tokenWith(salt)), salt})}}, Reads: []store.Query{{Key: key}},
 	})
+	if err == nil && grant.Tenant != "" {
+		err = s.provisioning.revokeStoredOrphans(ctx, store.Query{Key: key})
+	}
 	if err != nil {
 		return issued, err
 	}
@@ -68,6 +71,25 @@ func (s *tokensAPI) issueToken(ctx context.Context, in *issueInput) (issued api.
 		}
 	}
 	return issued, refuse(http.StatusConflict, "a token is called %s already; revoke it, or choose another name", grant.Name)
+}
+
+// revokeStoredOrphans follows both a token's issue and a tenant's deletion, so that the later of the two sees the other.
+func (s *provisioningAPI) revokeStoredOrphans(ctx context.Context, among store.Query) error {
+	pages, err := read(ctx, s.Store, among)
+	if err != nil {
+		return err
+	}
+	var bound []bearer
+	for _, entry := range pages[0].Entries {
+		if stored, err := codec.Decode[storedToken](entry.Value); err == nil && stored.Grant.Tenant != "" {
+			bound = append(bound, bearer{Grant: stored.Grant, stored: store.Cond{Key: entry.Key, Rev: entry.Rev}})
+		}
+	}
+	snapshot, err := s.latest(ctx)
+	if err != nil {
+		return err
+	}
+	return revokeOrphans(ctx, s.Store, bound, snapshot)
 }
 
 func (s *tokensAPI) listTokens(ctx context.Context, in *Paging) (api.Page[api.Grant], error) {

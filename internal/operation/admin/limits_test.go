@@ -138,7 +138,7 @@ func TestATenantsTokenAddsNothingPastItsShare(t *testing.T) {
 	h, large := newOffice(t), directory.Tenant{Name: "acme"}
 	for i := range 40 {
 		supervisor := &directory.Supervisor{Agents: slices.Repeat([]string{strings.Repeat("1", 250)}, 900)}
-		large.Phones = append(large.Phones, directory.Phone{Extension: fmt.Sprint(200 + i), Password: "x", Supervisor: supervisor})
+		large.Phones = append(large.Phones, directory.Phone{Extension: fmt.Sprint(200 + i), Password: "x", Supervisor: supervisor, Voicemail: &directory.Voicemail{PIN: "4711"}})
 	}
 	must(h.client.Change(t.Context(), directory.Change{File: directory.File{Tenants: []directory.Tenant{large}}}))
 	client, _ := h.issue(api.Grant{Name: "portal", Tenant: "acme"})
@@ -146,6 +146,8 @@ func TestATenantsTokenAddsNothingPastItsShare(t *testing.T) {
 		{"PUT /v1/tenants/acme/phones/101", `{"password":"x"}`, 422, "8 MiB"},
 		{"PATCH /v1/tenants/acme/phones/100", `{"password":"y"}`, 200, ""},
 		{"DELETE /v1/tenants/acme/phones/200", "", 200, ""},
+		{"PATCH /v1/tenants/acme/phones/201", `{"voicemail":null}`, 200, ""},
+		{"PATCH /v1/tenants/acme/phones/202", `{"voicemail":{"pin":"4712"}}`, 200, ""},
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -43,12 +44,13 @@ func (p mergePatch) lower() (lower mergePatch, err error) {
 	return lower, nil
 }
 
-func (p mergePatch) cleared() (fields []string) {
+// setTo lists the fields, at every depth, to which the patch gives a text or nil.
+func (p mergePatch) setTo(wanted any) (fields []string) {
 	for field, value := range p {
-		if value == nil {
+		if value == wanted {
 			fields = append(fields, field)
 		} else if inner, nested := value.(mergePatch); nested {
-			for _, within := range inner.cleared() {
+			for _, within := range inner.setTo(wanted) {
 				fields = append(fields, field+"."+within)
 			}
 		}
@@ -58,6 +60,9 @@ func (p mergePatch) cleared() (fields []string) {
 
 // tenantsOwnSettings are the fields of a tenant that its token may patch.
 var tenantsOwnSettings = []string{"night", "music"}
+
+// secretField matches those that stay if they are empty, since no listing has them.
+var secretField = regexp.MustCompile(`(^|[._])(password|ha1|ha1_sha256|pin|secret)$`)
 
 var errChangedMeanwhile = errors.New("the thing was changed meanwhile")
 
@@ -70,6 +75,11 @@ func (c collection[T]) patch(ctx context.Context, ref directory.Ref, given merge
 	for field := range patch {
 		if c.kind == directory.KindTenant && grantOf(ctx).Tenant != "" && !slices.Contains(tenantsOwnSettings, field) {
 			return api.Changed{}, forbid(directory.ReservedError{Field: field, Message: fmt.Sprintf("only the operator can change a tenant's %.40s", field)})
+		}
+	}
+	for _, field := range patch.setTo("") {
+		if secretField.MatchString(field) {
+			return api.Changed{}, refuse(http.StatusUnprocessableEntity, "nothing was changed: %.40s is empty; give null to clear it, or leave it out to keep it", field)
 		}
 	}
 	for {
@@ -85,7 +95,7 @@ func (c collection[T]) patch(ctx context.Context, ref directory.Ref, given merge
 		if err != nil {
 			return api.Changed{}, refuse(http.StatusUnprocessableEntity, "nothing was changed: %v", err)
 		}
-		changed, err := c.put(ctx, ref, after, patch.cleared(), func(snapshot *directory.Snapshot) error {
+		changed, err := c.put(ctx, ref, after, patch.setTo(nil), func(snapshot *directory.Snapshot) error {
 			if now, _ := snapshot.Get(ref); !reflect.DeepEqual(now, before) {
 				return errChangedMeanwhile
 			}

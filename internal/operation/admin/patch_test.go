@@ -41,3 +41,14 @@ func TestABodyWithAStrayBracketIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptySecretInAPatchIsRefused(t *testing.T) {
+	h := newHarness(t).upgraded()
+	const phone = "PATCH /v1/tenants/acme/phones/100"
+	h.expect(h.client, "hush", []exchange{
+		{phone, `{"name":"","voicemail":{"pin":"4711"}}`, 200, ""},
+		{phone, `{"Password":""}`, 422, "password is empty"},
+		{phone, `{"voicemail":{"pin":""}}`, 422, "voicemail.pin is empty"},
+		{"PATCH /v1/trunks/main", `{"password":""}`, 422, "password is empty"},
+	})
+}

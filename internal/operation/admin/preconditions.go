@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -49,19 +51,32 @@ func takePreconditions(operation *huma.Operation) {
 	})
 }
 
-// entityTag is the same on every node, and "" for a thing that does not exist. It changes with a password or PIN too,
-// so it is keyed: a reader could otherwise try every PIN against it.
+// tagsOf returns a text's tag at this node, and then that at a node which is at another step of a change of the secret.
+// Tags are keyed, since a reader could otherwise try every PIN against one.
+func (s *provisioningAPI) tagsOf(text []byte) (tags []string) {
+	for _, secret := range s.Secret.Accepted() {
+		mac := hmac.New(sha256.New, secret.Derive("entity tags"))
+		mac.Write(text)
+		tags = append(tags, fmt.Sprintf(`"%x"`, mac.Sum(nil)[:16]))
+	}
+	return tags
+}
+
+// entityTag is "" for a thing that does not exist. It changes with a password or PIN too.
 func (s *provisioningAPI) entityTag(snapshot *directory.Snapshot, ref directory.Ref) string {
+	return cmp.Or(s.entityTags(snapshot, ref)...)
+}
+
+func (s *provisioningAPI) entityTags(snapshot *directory.Snapshot, ref directory.Ref) []string {
 	stored := snapshot.Stored(ref)
 	if stored == nil {
-		return ""
+		return nil
 	}
-	mac := hmac.New(sha256.New, s.Secret.Derive("entity tags"))
-	mac.Write(fmt.Appendf(nil, "%q%s", ref, stored))
+	text := fmt.Appendf(nil, "%q%s", ref, stored)
 	if deleted, deletions := snapshot.DeletedAt(snapshot.Owner(ref)), snapshot.Deletions(ref); !deleted.IsZero() || deletions > 0 {
-		mac.Write(fmt.Appendf(nil, " %d %d", deleted.UnixMilli(), deletions)) // A namesake has other tags.
+		text = fmt.Appendf(text, " %d %d", deleted.UnixMilli(), deletions) // A namesake has other tags.
 	}
-	return fmt.Sprintf(`"%x"`, mac.Sum(nil)[:16])
+	return s.tagsOf(text)
 }
 
 // unchanged checks the request's preconditions against the version that its write would change.
@@ -69,21 +84,21 @@ func (s *provisioningAPI) unchanged(ctx context.Context, snapshot *directory.Sna
 	if parking, exists := snapshot.Parking(ref.Tenant); exists && ref.Kind == directory.KindParking {
 		ref.Name = parking.Extension // A tenant has one, which another would replace.
 	}
-	given, tag := ctx.Value(preconditionsKey{}).(preconditions), s.entityTag(snapshot, ref)
+	given, tags := ctx.Value(preconditionsKey{}).(preconditions), s.entityTags(snapshot, ref)
 	switch {
 	case given == preconditions{required: true}:
 		return refuse(http.StatusPreconditionRequired, "the request has neither If-Match nor If-None-Match")
-	case given.ifMatch != "" && !listsTag(given.ifMatch, tag):
+	case given.ifMatch != "" && !listsTag(given.ifMatch, tags):
 		return refuse(http.StatusPreconditionFailed, "%s was changed or deleted after you read it", ref)
-	case listsTag(strings.ReplaceAll(given.ifNoneMatch, "W/", ""), tag):
+	case listsTag(strings.ReplaceAll(given.ifNoneMatch, "W/", ""), tags):
 		return refuse(http.StatusPreconditionFailed, "%s exists already", ref)
 	}
 	return nil
 }
 
-func listsTag(list, tag string) bool {
+func listsTag(list string, tags []string) bool {
 	for listed := range strings.SplitSeq(list, ",") {
-		if listed = strings.TrimSpace(listed); tag != "" && (listed == tag || listed == "*") {
+		if listed = strings.TrimSpace(listed); len(tags) > 0 && (slices.Contains(tags, listed) || listed == "*") {
 			return true
 		}
 	}

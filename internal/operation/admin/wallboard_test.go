@@ -34,12 +34,37 @@ func TestQueueReportsOfToday(t *testing.T) {
 		must(0, meter.Read(t.Context(), must(h.nodes[0].provisioning.Latest(t.Context())), now))
 	}
 	h.answerCallers("acme", "601", 5)
-	noon := url.QueryEscape(fmt.Sprintf("Etc/GMT%+d", time.Now().UTC().Hour()-12)) // No midnight falls within the test there.
 	h.expect(h.client, "lunch", []exchange{
-		{"GET /v1/queue-reports?today=" + noon, "", 200, `"joined":5,"answered":5,`},
+		{"GET /v1/queue-reports?today=" + zoneAtNoon(), "", 200, `"joined":5,"answered":5,`},
 		{"GET /v1/queue-reports", "", 200, `"joined":75,"answered":75,`},
 		{"GET /v1/queue-reports?today=yes", "", 400, "unknown time zone"},
 	})
+}
+
+func TestANewQueueInheritsNoCounts(t *testing.T) {
+	h := newHarness(t)
+	h.addQueues()
+	const path = " /v1/tenants/acme/queues/609"
+	add := exchange{"PUT" + path, `{"name":"Last","agents":["100"]}`, 200, ""}
+	h.expect(h.client, "lunch", []exchange{add})
+	h.answerCallers("acme", "609", 70)
+	meter := queues.Meter{Log: h.ledger}
+	for _, now := range []time.Time{time.Now().AddDate(0, 0, -1), time.Now()} {
+		must(0, meter.Read(t.Context(), must(h.nodes[0].provisioning.Latest(t.Context())), now))
+	}
+	h.answerCallers("acme", "609", 5)
+	h.expect(h.client, "lunch", []exchange{{"DELETE" + path, "", 200, ""}, add})
+	h.answerCallers("acme", "609", 2)
+	h.expect(h.client, "lunch", []exchange{
+		{"PATCH" + path, `{"name":"New"}`, 200, ""},
+		{"GET /v1/queue-reports?today=" + zoneAtNoon(), "", 200, `"New","joined":2,"answered":2,`},
+		{"GET /v1/queue-reports", "", 200, `"New","joined":2,"answered":2,`},
+	})
+}
+
+// zoneAtNoon is one in which no midnight falls within a test.
+func zoneAtNoon() string {
+	return url.QueryEscape(fmt.Sprintf("Etc/GMT%+d", time.Now().UTC().Hour()-12))
 }
 
 func TestTheWallboard(t *testing.T) {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -110,6 +111,8 @@ type Diff struct {
 	Items []Difference `json:"items"`
 	// Warnings are about what is allowed, but unlikely to be meant.
 	Warnings []string `json:"warnings,omitempty"`
+	// Basis is a hash of the names of all that differs, and of what they held before, secrets too.
+	Basis []byte `json:"-" cbor:"-"`
 }
 
 const maxDiffItems = 1000
@@ -119,6 +122,7 @@ type Difference struct {
 	Action string `json:"action"` // add, update or delete.
 	Ref
 	Fields []string `json:"fields,omitempty"` // Of an update.
+	Owner  string   `json:"owner,omitempty" cbor:"-" doc:"The tenant that has a number after the change."`
 }
 
 // With returns the snapshot after the change. Its error is Problems.
@@ -287,14 +291,15 @@ func (e *edit) diff(next *Snapshot) Diff {
 		keys, sounding[use.by] = append(keys, use.by.key()), append(sounding[use.by], use.field)
 	}
 	slices.Sort(keys)
-	diff := Diff{Items: []Difference{}}
+	diff, basis := Diff{Items: []Difference{}}, sha256.New()
 	for _, key := range slices.Compact(keys) {
-		item := Difference{Ref: refOf(key)}
+		item, old := Difference{Ref: refOf(key)}, e.base.table.Get(key)
+		fmt.Fprintf(basis, "%d %d %s%s", len(key), len(old), key, old)
 		switch {
 		case e.writes[key] == nil && sounding[item.Ref] == nil:
 			item.Action = "delete"
 			diff.Deleted++
-		case e.base.table.Get(key) == nil:
+		case old == nil:
 			item.Action = "add"
 			diff.Added++
 		default:
@@ -305,8 +310,12 @@ func (e *edit) diff(next *Snapshot) Diff {
 			if item.Action == "update" {
 				item.Fields = changedFields(e.base.thing(item.Ref), next.thing(item.Ref), sounding[item.Ref])
 			}
+			if item.Kind == KindNumber {
+				item.Owner = next.Owner(item.Ref)
+			}
 			diff.Items = append(diff.Items, item)
 		}
 	}
+	diff.Basis = basis.Sum(nil)
 	return diff
 }

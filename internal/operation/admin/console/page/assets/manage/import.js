@@ -10,7 +10,7 @@ import { settled } from "./picker.js";
 
 /**
  * @typedef {import("./edits.js").Thing} Thing
- * @typedef {{added: number, updated: number, items: Thing[], rows: number, format?: string, ignored?: string[], notes?: string[], warnings?: string[]}} Imported
+ * @typedef {{added: number, updated: number, items: Thing[], rows: number, format?: string, ignored?: string[], notes?: string[], warnings?: string[], preview?: string}} Imported
  */
 
 const timeoutMS = 600_000;
@@ -40,14 +40,11 @@ const parts = [
   },
 ];
 
-/** @type {(given: Thing, dryRun: boolean) => Promise<Imported>} */
-async function post({ kind, file, tenant = "", move_numbers = false }, dryRun) {
-  const query = { tenant, move_numbers: String(move_numbers), dry_run: String(dryRun), name: file.name };
+/** @type {(given: Thing, dryRun: boolean, previewed?: string) => Promise<Imported>} */
+async function post({ kind, file, tenant = "", move_numbers = false }, dryRun, previewed) {
+  const query = { tenant, move_numbers: String(move_numbers), dry_run: String(dryRun), name: file.name, ...(previewed && { preview: previewed }) };
   return (await send(`imports/${kind}`, { method: "POST", query, body: file, timeoutMS })).json();
 }
-
-/** @param {Imported} imported */
-const effects = ({ added, updated, items }) => JSON.stringify([added, updated, items]);
 
 /** @param {string} message One that was written for the command line. */
 const withoutFlags = (message) => message.replace(/give --tenant.*/, "choose one under “Into the tenant”").replace("use --move-numbers", "tick “Let numbers move”");
@@ -57,7 +54,7 @@ function preview({ added, updated, items, rows, format, ignored = [], notes = []
   const { table, fill } = tableOf([
     ["Change", ({ action }) => (action === "add" ? element("span", "pill good", "Add") : element("span", "pill warn", "Update"))],
     ["What", ({ kind, name }) => `${kind} ${name}`],
-    ["Tenant", ({ tenant }) => tenant ?? ""],
+    ["Tenant", ({ tenant, owner }) => owner ?? tenant ?? ""],
     ["Fields", ({ fields = [] }) => [...new Set(fields.map((/** @type {string} */ field) => (field.startsWith("ha1") ? "password" : field)))].join(", ")],
   ]);
   fill(items);
@@ -94,8 +91,12 @@ export const importing = {
       const offer = (seen) => preview(seen, task("Import", () => confirm(seen).catch(refused), { className: "primary" }));
       /** @param {Imported} seen */
       async function confirm(seen) {
+        try {
+          return done(await post(given, false, seen.preview));
+        } catch (error) {
+          if (!(error instanceof Refusal && error.status === 412)) throw error;
+        }
         const now = await post(given, true);
-        if (effects(now) === effects(seen)) return done(await post(given, false));
         outcome.replaceChildren(problem("Nothing was imported, because somebody has made a change since the preview. This is the new preview."), ...offer(now));
       }
       waiting.replaceWith(...offer(await post(given, true)));

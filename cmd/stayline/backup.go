@@ -12,19 +12,34 @@ import (
 
 func init() {
 	var withoutVoicemail bool
-	clusterCommand(root, &cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, every call record and all voicemail", Args: cobra.ExactArgs(1)},
-		func(cmd *cobra.Command, client *api.Client, args []string) error {
-			summary, err := backup.Save(cmd.Context(), client, args[0], !withoutVoicemail, recordProgress(cmd))
+	backupCommand(&cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, every call record and all voicemail"},
+		func(cmd *cobra.Command, client *api.Client, file backup.File) error {
+			summary, err := backup.Save(cmd.Context(), client, file, !withoutVoicemail, recordProgress(cmd))
 			return printSummary(cmd, "saved", summary, err)
 		}).Flags().BoolVar(&withoutVoicemail, "without-voicemail", false, "leave out messages, greetings and recordings")
 
 	var recordsOnly bool
-	clusterCommand(root, &cobra.Command{Use: "restore FILE", Short: "Load a backup into a new, empty cluster", Args: cobra.ExactArgs(1)},
-		func(cmd *cobra.Command, client *api.Client, args []string) error {
-			cmd.PrintErrln("checking", args[0])
-			summary, err := backup.Restore(cmd.Context(), client, args[0], recordsOnly, recordProgress(cmd))
+	backupCommand(&cobra.Command{Use: "restore FILE", Short: "Load a backup into a new, empty cluster"},
+		func(cmd *cobra.Command, client *api.Client, file backup.File) error {
+			cmd.PrintErrln("checking", file.Path)
+			summary, err := backup.Restore(cmd.Context(), client, file, recordsOnly, recordProgress(cmd))
 			return printSummary(cmd, "restored", summary, err)
 		}).Flags().BoolVar(&recordsOnly, "records-only", false, "add only the call records that are missing, to any cluster; FILE may be a stopped member's records.db")
+}
+
+// backupCommand adds a command whose argument is a backup.
+func backupCommand(cmd *cobra.Command, run func(*cobra.Command, *api.Client, backup.File) error) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
+	passphrase := cmd.Flags().String("passphrase-file", "", "the `file` with the passphrase that encrypts the backup")
+	return clusterCommand(root, cmd, func(cmd *cobra.Command, client *api.Client, args []string) (err error) {
+		file := backup.File{Path: args[0]}
+		if cmd.Flags().Changed("passphrase-file") {
+			if file, err = file.WithPassphraseFrom(*passphrase); err != nil {
+				return err
+			}
+		}
+		return run(cmd, client, file)
+	})
 }
 
 func recordProgress(cmd *cobra.Command) func(backup.Summary) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -113,4 +114,33 @@ func TestAMemberWithoutItsRecordsSaysSoUntilTheyAreGivenUp(t *testing.T) {
 	o.run("restore kept.db --dir c", 2, "--records-only")
 	o.run("restore kept.db --records-only --dir c", 0, "restored 1 records")
 	o.run("records --dir c", 0, string(call.ID))
+}
+
+func TestAnEncryptedBackupIsRestoredByItsPassphraseAlone(t *testing.T) {
+	old, folder := newOperator(t), t.TempDir()
+	stop, saved := upAlone(old), filepath.Join(folder, "saved")
+	with := func(passphrase string) string {
+		nettest.Must(t, os.WriteFile(filepath.Join(folder, "passphrase"), []byte(passphrase), 0o600))
+		return " --dir c --passphrase-file " + filepath.Join(folder, "passphrase")
+	}
+	const right = "seven horses staple a battery"
+	_, err := old.client().Change(t.Context(), directory.Change{File: directory.File{Tenants: []directory.Tenant{{Name: "hush", Domain: "hush.example"}}}})
+	nettest.Must(t, err)
+	old.run("backup "+saved+with("\n"), 2, "16 characters")
+	old.run("backup "+saved+with(right+"\n"), 0, "saved")
+	stop()
+	content, err := os.ReadFile(saved)
+	nettest.Must(t, err)
+	if _, err := gzip.NewReader(bytes.NewReader(content)); err == nil || bytes.Contains(content, []byte("hush.example")) {
+		t.Fatal("the backup can be read without its passphrase")
+	}
+	nettest.Must(t, os.WriteFile(saved+".cut", content[:len(content)-1], 0o600))
+
+	fresh := newOperator(t)
+	defer upAlone(fresh)()
+	fresh.run("restore "+saved+" --dir c", 2, "give --passphrase-file")
+	fresh.run("restore "+saved+with(right+"!"), 2, "another passphrase")
+	fresh.run("restore "+saved+".cut"+with(right), 2, saved+".cut is")
+	fresh.run("restore "+saved+with(right), 0, "restored")
+	fresh.run("export --dir c", 0, "hush.example")
 }

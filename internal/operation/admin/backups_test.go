@@ -21,12 +21,12 @@ import (
 
 func (h *harness) backUp(withSound bool) string {
 	path := filepath.Join(h.TempDir(), "backup")
-	must(backup.Save(h.Context(), h.client, path, withSound, nil))
+	must(backup.Save(h.Context(), h.client, backup.File{Path: path}, withSound, nil))
 	return path
 }
 
 func (h *harness) restore(path string) error {
-	_, err := backup.Restore(h.Context(), h.client, path, false, nil)
+	_, err := backup.Restore(h.Context(), h.client, backup.File{Path: path}, false, nil)
 	return err
 }
 
@@ -133,7 +133,7 @@ func TestASmallBackupIsTakenFromANodeOfTheLastRelease(t *testing.T) {
 	earlier.EnableHTTP2 = true
 	earlier.StartTLS()
 	defer earlier.Close()
-	summary, err := backup.Save(t.Context(), h.client.At(earlier.Listener.Addr().String()), filepath.Join(t.TempDir(), "backup"), false, nil)
+	summary, err := backup.Save(t.Context(), h.client.At(earlier.Listener.Addr().String()), backup.File{Path: filepath.Join(t.TempDir(), "backup")}, false, nil)
 	if err != nil || !summary.LacksSettings {
 		t.Errorf("got %+v, %v", summary, err)
 	}

@@ -94,7 +94,7 @@ func (m manager) importsJustAfterAChange(token api.Token) {
 
 func (m manager) previewsAMove(token api.Token) {
 	m.visit(token, "setup/import", "Import")
-	m.on(fieldAt("kind")+" select", `e.value = "numbers"; for (const kind of ["input", "change"]) e.dispatchEvent(new Event(kind, {bubbles: true}))`)
+	m.on(fieldAt("kind")+" select", `e.selectedIndex = 1; for (const kind of ["input", "change"]) e.dispatchEvent(new Event(kind, {bubbles: true}))`)
 	m.press(fieldAt("move_numbers") + " input")
 	m.upload("file", "numbers.csv", []byte("tenant,number,destination\nacme,+12025550200,100\n"))
 	m.press("main form > button")

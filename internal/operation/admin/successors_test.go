@@ -81,7 +81,7 @@ func TestATenantThatWasMadeByHandGetsNothingOfANamesakeFromABackup(t *testing.T)
 	old.expect(old.client, "hush", []exchange{{"DELETE /v1/tenants/acme", "", 200, ""}})
 	must(old.client.Change(t.Context(), directory.Change{File: fresh.nodes[0].provisioning.Current().Export(true)}))
 	for _, recordsOnly := range []bool{false, true} {
-		if _, err := backup.Restore(t.Context(), fresh.client, old.backUp(true), recordsOnly, nil); err == nil || !strings.Contains(err.Error(), "tenant acme") {
+		if _, err := backup.Restore(t.Context(), fresh.client, backup.File{Path: old.backUp(true)}, recordsOnly, nil); err == nil || !strings.Contains(err.Error(), "tenant acme") {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -108,7 +108,7 @@ func TestRecordsThatComeBeforeTheirTenantsStayWithTheirOwn(t *testing.T) {
 	saved := old.backUp(true)
 	ctx, interrupt := context.WithCancel(t.Context()) // No archive takes the records here.
 	var restoring sync.WaitGroup
-	restoring.Go(func() { _, _ = backup.Restore(ctx, fresh.client, saved, true, nil) })
+	restoring.Go(func() { _, _ = backup.Restore(ctx, fresh.client, backup.File{Path: saved}, true, nil) })
 	defer restoring.Wait()
 	defer interrupt()
 	fresh.eventually("the deletion is dated", func() bool { return !fresh.nodes[0].provisioning.Current().DeletedAt("acme").IsZero() })

@@ -27,7 +27,7 @@ type Summary struct {
 }
 
 // Save writes a backup of a running cluster. It calls progress now and then with what it has so far.
-func Save(ctx context.Context, client *api.Client, path string, withVoicemail bool, progress func(Summary)) (Summary, error) {
+func Save(ctx context.Context, client *api.Client, to File, withVoicemail bool, progress func(Summary)) (Summary, error) {
 	identity, err := identify(ctx, client)
 	if err != nil {
 		return Summary{}, err
@@ -40,7 +40,7 @@ func Save(ctx context.Context, client *api.Client, path string, withVoicemail bo
 		return Summary{}, err
 	}
 	summary := Summary{CompleteUntil: complete.Until}
-	err = write(path, func(file *writer) error {
+	err = write(to, func(file *writer) error {
 		err := client.Stream(ctx, api.Request{Path: "/v1/export/complete"}, func(body io.Reader) (err error) {
 			summary.Tenants, err = file.begin(header{Format: format + int(identity.Level), Cluster: identity.ID, LaterSecrets: identity.Others, CompleteUntil: complete.Until, ID: rand.Text()}, body)
 			return err

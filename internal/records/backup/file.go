@@ -65,27 +65,43 @@ func (FileError) BadInput() bool { return true }
 
 // writer fills a file.
 type writer struct {
+	to     File
 	file   *os.File
 	packed *gzip.Writer
+	finish func() error // It follows the last of packed.
 	owners *owners
 }
 
+// start empties the file. Each start has a key of its own.
+func (w *writer) start() error {
+	_, sought := w.file.Seek(0, io.SeekStart)
+	if err := errors.Join(sought, w.file.Truncate(0)); err != nil {
+		return err
+	}
+	contents, finish, err := w.to.encrypting(w.file)
+	if w.finish = finish; err == nil {
+		w.packed, err = gzip.NewWriterLevel(contents, gzip.BestSpeed)
+	}
+	return err
+}
+
 // write replaces the file only once all of it is on disk. Only its owner can read it.
-func write(path string, fill func(*writer) error) error {
+func write(to File, fill func(*writer) error) error {
+	path := to.Path
 	if present, err := os.Lstat(path); err == nil && !present.Mode().IsRegular() {
 		return FileError{fmt.Errorf("%s is not a plain file, and a backup would take its place; name a plain file", path)}
 	}
 	opened := false
 	err := durable.Write(path, 0o600, func(file *os.File) error {
 		opened = true
-		packed, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
-		if err != nil {
+		w := &writer{to: to, file: file}
+		if err := w.start(); err != nil {
 			return err
 		}
-		if err := fill(&writer{file: file, packed: packed}); err != nil {
+		if err := fill(w); err != nil {
 			return err
 		}
-		return packed.Close()
+		return cmp.Or(w.packed.Close(), w.finish())
 	})
 	if err != nil && !opened {
 		return FileError{err}
@@ -96,12 +112,13 @@ func write(path string, fill func(*writer) error) error {
 // begin writes the header, with the provisioning that it reads as JSON, in place of whatever the file holds. It returns
 // the number of tenants.
 func (w *writer) begin(head header, provisioning io.Reader) (int, error) {
-	_, sought := w.file.Seek(0, io.SeekStart)
 	text, err := json.Marshal(head)
-	if err := errors.Join(sought, err, w.file.Truncate(0)); err != nil {
+	if begun := w.owners != nil; err == nil && begun {
+		err = w.start()
+	}
+	if err != nil {
 		return 0, err
 	}
-	w.packed.Reset(w.file)
 	if _, err := fmt.Fprintf(w.packed, "%s,%q:", text[:len(text)-1], provisioningField); err != nil {
 		return 0, err
 	}
@@ -146,13 +163,18 @@ type contents struct {
 }
 
 // read passes a file's music and tenants to a receiver, and then its entries to each.
-func read(path string, to directory.Receiver, each func(entry) error) (head contents, err error) {
+func read(from File, to directory.Receiver, each func(entry) error) (head contents, err error) {
+	path := from.Path
 	file, err := os.Open(path)
 	if err != nil {
 		return head, FileError{err}
 	}
 	defer file.Close()
-	unpacked, err := gzip.NewReader(file)
+	packed, err := from.decrypting(file)
+	if err != nil {
+		return head, err
+	}
+	unpacked, err := gzip.NewReader(packed)
 	if err != nil {
 		return head, FileError{fmt.Errorf("%s is not a file as `stayline backup` writes it: %w", path, err)}
 	}

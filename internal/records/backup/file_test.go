@@ -18,7 +18,7 @@ func TestABackupIsOnDiskOnceWritten(t *testing.T) {
 	if disk == nil {
 		return
 	}
-	nettest.Must(t, write(filepath.Join(disk.Path, "saved"), func(w *writer) error { return w.add(records.Record{}) }))
+	nettest.Must(t, write(File{Path: filepath.Join(disk.Path, "saved")}, func(w *writer) error { return w.add(records.Record{}) }))
 	disk.ExpectSynced(t, "a backup")
 }
 
@@ -26,12 +26,12 @@ func TestOnlyAPlainFileIsReplacedOrRead(t *testing.T) {
 	pipe, link := filepath.Join(t.TempDir(), "pipe"), filepath.Join(t.TempDir(), "link")
 	nettest.Must(t, errors.Join(syscall.Mkfifo(pipe, 0o600), os.Symlink("elsewhere", link)))
 	for _, path := range []string{pipe, link} {
-		err := write(path, func(*writer) error { return nil })
+		err := write(File{Path: path}, func(*writer) error { return nil })
 		if left, _ := os.Lstat(path); err == nil || left.Mode().IsRegular() {
 			t.Fatalf("%s is replaced: %v", path, err)
 		}
 	}
-	if _, err := Restore(t.Context(), nil, pipe, true, nil); err == nil || !strings.Contains(err.Error(), "not a plain file") {
+	if _, err := Restore(t.Context(), nil, File{Path: pipe}, true, nil); err == nil || !strings.Contains(err.Error(), "not a plain file") {
 		t.Error(err)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 func TestABackupHasNoMailboxThatIsNewerThanItsProvisioning(t *testing.T) {
 	var summary Summary
-	nettest.Must(t, write(filepath.Join(t.TempDir(), "saved"), func(w *writer) error {
+	nettest.Must(t, write(File{Path: filepath.Join(t.TempDir(), "saved")}, func(w *writer) error {
 		_, err := w.begin(header{Format: format}, strings.NewReader(`{"tenants": [{"name": "acme", "phones": [{"extension": "100", "voicemail": {}}]}],
 			"former_mailboxes": [{"tenant": "acme", "extension": "100", "closed": 1}]}`))
 		for earlier := range uint32(3) {

@@ -24,20 +24,20 @@ const partBytes = 32 << 20
 // Restore checks the whole file, and then loads it into a cluster that has no other provisioning. With
 // recordsOnly it adds just the records, to any cluster, and the file may also be a stopped member's archive.
 // A restore that was interrupted can be run again.
-func Restore(ctx context.Context, client *api.Client, path string, recordsOnly bool, progress func(Summary)) (Summary, error) {
-	if present, err := os.Stat(path); err == nil && !present.Mode().IsRegular() {
-		return Summary{}, FileError{fmt.Errorf("%s is not a plain file, and a backup is read twice; save it to one first", path)}
+func Restore(ctx context.Context, client *api.Client, from File, recordsOnly bool, progress func(Summary)) (Summary, error) {
+	if present, err := os.Stat(from.Path); err == nil && !present.Mode().IsRegular() {
+		return Summary{}, FileError{fmt.Errorf("%s is not a plain file, and a backup is read twice; save it to one first", from.Path)}
 	}
 	l := &loader{client: client, progress: progress}
-	if archive.IsFile(path) {
-		err := l.salvage(ctx, path, recordsOnly)
+	if archive.IsFile(from.Path) {
+		err := l.salvage(ctx, from.Path, recordsOnly)
 		return l.Summary, err
 	}
 	restore := l.restoreAll
 	if recordsOnly {
 		restore = l.restoreRecords
 	}
-	err := restore(ctx, path)
+	err := restore(ctx, from)
 	if err == nil {
 		err = l.flush(ctx)
 	}
@@ -48,9 +48,9 @@ func skipping(ctx context.Context) receiver {
 	return receiver{func(string, string) error { return ctx.Err() }, func(directory.Tenant) error { return ctx.Err() }}
 }
 
-func (l *loader) restoreRecords(ctx context.Context, path string) error {
+func (l *loader) restoreRecords(ctx context.Context, from File) error {
 	first := firstCalls{}
-	saved, err := read(path, skipping(ctx), func(next entry) error {
+	saved, err := read(from, skipping(ctx), func(next entry) error {
 		first.add(next.Record)
 		return ctx.Err()
 	})
@@ -64,7 +64,7 @@ func (l *loader) restoreRecords(ctx context.Context, path string) error {
 		return err
 	}
 	l.CompleteUntil = saved.CompleteUntil
-	_, err = read(path, skipping(ctx), func(next entry) error {
+	_, err = read(from, skipping(ctx), func(next entry) error {
 		if next.Note != nil {
 			return nil
 		}
@@ -73,8 +73,8 @@ func (l *loader) restoreRecords(ctx context.Context, path string) error {
 	return err
 }
 
-func (l *loader) restoreAll(ctx context.Context, path string) error {
-	saved, wanted, err := rehearse(ctx, path)
+func (l *loader) restoreAll(ctx context.Context, from File) error {
+	saved, wanted, err := rehearse(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (l *loader) restoreAll(ctx context.Context, path string) error {
 	l.CompleteUntil, l.Tenants = saved.CompleteUntil, saved.tenants
 	loading, provision := skipping(ctx), sync.OnceValue(func() error { return l.provision(ctx, to.present) })
 	loading.audio = func(name, encoded string) error { return l.addSound(ctx, name, encoded) }
-	_, err = read(path, loading, func(next entry) error {
+	_, err = read(from, loading, func(next entry) error {
 		switch err := provision(); {
 		case err != nil:
 			return err
@@ -125,10 +125,10 @@ func (l *loader) settle(ctx context.Context, to *target, settings []api.Note) er
 }
 
 // rehearse refuses a file of which a cluster would refuse any part, and returns its provisioning.
-func rehearse(ctx context.Context, path string) (contents, *directory.Snapshot, error) {
+func rehearse(ctx context.Context, from File) (contents, *directory.Snapshot, error) {
 	rehearsal, parted := directory.NewRehearsal(), map[string]bool{}
 	var settings []api.Note
-	saved, err := read(path, receiver{
+	saved, err := read(from, receiver{
 		func(name, encoded string) error { return cmp.Or(ctx.Err(), rehearsal.Audio(name, encoded)) },
 		func(tenant directory.Tenant) error { return cmp.Or(ctx.Err(), rehearsal.Tenant(tenant)) },
 	}, func(next entry) error {
@@ -147,7 +147,7 @@ func rehearse(ctx context.Context, path string) (contents, *directory.Snapshot, 
 	saved.settings, saved.parted = settings, parted
 	wanted, err := rehearsal.Finish(saved.rest)
 	if err != nil {
-		return saved, nil, FileError{fmt.Errorf("nothing was restored: %s has provisioning that is not valid:\n%w", path, err)}
+		return saved, nil, FileError{fmt.Errorf("nothing was restored: %s has provisioning that is not valid:\n%w", from.Path, err)}
 	}
 	return saved, wanted, nil
 }

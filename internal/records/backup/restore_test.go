@@ -46,7 +46,7 @@ func save(t *testing.T, file directory.File) (path string, largestBuffer int) {
 	text, err := json.Marshal(file)
 	nettest.Must(t, err)
 	path, export := filepath.Join(t.TempDir(), "saved"), &gauge{Reader: bytes.NewReader(text)}
-	nettest.Must(t, write(path, func(w *writer) error {
+	nettest.Must(t, write(File{Path: path}, func(w *writer) error {
 		_, err := w.begin(header{Format: format}, export)
 		return err
 	}))
@@ -61,7 +61,7 @@ func TestABackupHoldsLittleOfTheProvisioningAtATime(t *testing.T) {
 
 func TestARehearsalGivesWhatWasSaved(t *testing.T) {
 	path, _ := save(t, large())
-	_, wanted, err := rehearse(t.Context(), path)
+	_, wanted, err := rehearse(t.Context(), File{Path: path})
 	nettest.Must(t, err)
 	if !reflect.DeepEqual(wanted.Export(true), large()) {
 		t.Error("the provisioning differs")
@@ -80,7 +80,7 @@ func TestAFaultAnywhereIsRefusedBeforeTheClusterIsAsked(t *testing.T) {
 		file := large()
 		spoil(&file)
 		path, _ := save(t, file)
-		_, err := Restore(t.Context(), nil, path, false, nil)
+		_, err := Restore(t.Context(), nil, File{Path: path}, false, nil)
 		if _, refused := errors.AsType[FileError](err); !refused || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
 		}

@@ -16,14 +16,14 @@ import (
 	"stayline/internal/sounds"
 )
 
-func writeAcme(t *testing.T, fill func(*writer) error) string {
+func writeAcme(t *testing.T, fill func(*writer) error) File {
 	path := filepath.Join(t.TempDir(), "saved")
-	nettest.Must(t, write(path, func(w *writer) error {
+	nettest.Must(t, write(File{Path: path}, func(w *writer) error {
 		_, err := w.begin(header{Format: format}, strings.NewReader(`{"tenants": [{"name": "acme", "domain": "acme.test", "phones": [{"extension": "100", "voicemail": {}}]}]}`))
 		nettest.Must(t, err)
 		return fill(w)
 	}))
-	return path
+	return File{Path: path}
 }
 
 func TestOnlyTheProvisioningsOwnSettingsAreLoadedBeforeIt(t *testing.T) {

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"filippo.io/age"
+)
+
+const (
+	minPassphrase = 16
+	encryptedMark = "age-encryption.org/"
+)
+
+// File is where a backup is kept. With a passphrase it is encrypted, in the format of age.
+type File struct {
+	Path       string
+	passphrase string
+}
+
+// WithPassphraseFrom returns the file with the passphrase on the first line of another.
+func (f File) WithPassphraseFrom(path string) (File, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return f, FileError{err}
+	}
+	line, _, _ := strings.Cut(string(text), "\n")
+	if f.passphrase = strings.TrimSpace(line); len(f.passphrase) < minPassphrase {
+		return f, FileError{fmt.Errorf("the passphrase in %s must have at least %d characters", path, minPassphrase)}
+	}
+	return f, nil
+}
+
+// encrypting returns what takes the file's contents, and what must follow the last of them.
+func (f File) encrypting(stored io.Writer) (contents io.Writer, finish func() error, _ error) {
+	if f.passphrase == "" {
+		return stored, func() error { return nil }, nil
+	}
+	recipient, err := age.NewScryptRecipient(f.passphrase)
+	if err != nil {
+		return nil, nil, err
+	}
+	encrypted, err := age.Encrypt(stored, recipient)
+	if err != nil {
+		return nil, nil, err
+	}
+	return encrypted, encrypted.Close, nil
+}
+
+// decrypting returns the file's contents. One that is not encrypted needs no passphrase, and ignores any.
+func (f File) decrypting(file io.Reader) (io.Reader, error) {
+	stored := bufio.NewReader(file)
+	if mark, _ := stored.Peek(len(encryptedMark)); string(mark) != encryptedMark {
+		return stored, nil
+	}
+	identity, err := age.NewScryptIdentity(f.passphrase)
+	if err != nil {
+		return nil, FileError{fmt.Errorf("%s is encrypted; give --passphrase-file", f.Path)}
+	}
+	contents, err := age.Decrypt(stored, identity)
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		return nil, FileError{fmt.Errorf("%s has another passphrase", f.Path)}
+	} else if err != nil {
+		return nil, FileError{fmt.Errorf("%s is damaged or cut short: %w", f.Path, err)}
+	}
+	return contents, nil
+}

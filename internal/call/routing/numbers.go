@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/nyaruka/phonenumbers"
 	"golang.org/x/text/unicode/norm"
 
 	"stayline/internal/provision/directory"
@@ -133,5 +134,13 @@ func barred(tenant directory.Tenant, number string) bool {
 	if !starts("+") || slices.ContainsFunc(tenant.Allow, starts) {
 		return false
 	}
-	return !starts("+"+cmp.Or(tenant.CountryCode, northAmerica)) || slices.ContainsFunc(costly, starts) && !ordinary.MatchString(number)
+	home := "+" + cmp.Or(tenant.CountryCode, northAmerica)
+	switch {
+	case !starts(home):
+		return true
+	case slices.ContainsFunc(costly, func(prefix string) bool { return strings.HasPrefix(prefix, home) }):
+		return slices.ContainsFunc(costly, starts) && !ordinary.MatchString(number)
+	}
+	parsed, err := phonenumbers.Parse(number, "")
+	return err == nil && phonenumbers.GetNumberType(parsed) == phonenumbers.PREMIUM_RATE
 }

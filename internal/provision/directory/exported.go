@@ -37,6 +37,10 @@ func (e *edit) adapt(rows []PhoneRow) ([]PhoneRow, Remarks) {
 		a.forwards(at, row)
 		a.voicemail(row)
 		a.credentials(row)
+		if row.RingSeconds > maxRingSeconds {
+			row.RingSeconds = maxRingSeconds
+			a.remarks.Add(fmt.Sprintf("a longer time to ring is cut to %d s", maxRingSeconds), row.Extension)
+		}
 	}
 	return rows, a.remarks
 }

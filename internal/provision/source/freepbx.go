@@ -1,6 +1,7 @@
 package source
 
 import (
+	"html"
 	"regexp"
 	"slices"
 	"strings"
@@ -24,7 +25,8 @@ var freePBX = system{
 	},
 	read: func(r *exportRow) []directory.PhoneRow {
 		phone := directory.PhoneRow{
-			Extension: r.numbered(), Name: r.cell("name"), RingSeconds: r.seconds("ringtimer"), Record: freePBXRecording(r),
+			Extension: r.numbered(), Name: htmlEntity.ReplaceAllStringFunc(r.cell("name"), html.UnescapeString),
+			RingSeconds: r.seconds("ringtimer"), Record: freePBXRecording(r),
 			SRTP: r.cell("media_encryption") == "sdes" && !r.on("media_encryption_optimistic") || r.on("encryption"),
 			Forward: &directory.Forward{
 				Busy: freePBXDestination(r, "busy_dest"), NoAnswer: freePBXDestination(r, "noanswer_dest"), Unreachable: freePBXDestination(r, "chanunavail_dest"),
@@ -45,7 +47,7 @@ var freePBX = system{
 			r.remarkIf(phone.Voicemail.Email != "" && strings.Contains(r.cell("voicemail_options"), "attach=no"), soundAttached)
 		}
 		r.remarkIf(!slices.Contains([]string{"", phone.Extension}, r.cell("findmefollow_grplist")), "a Follow Me list is left out; a group can ring the same numbers")
-		r.remarkIf(!slices.Contains([]string{"", "from-internal"}, r.cell("context")), restricted)
+		r.refuseLimitIf(!slices.Contains([]string{"", "from-internal"}, r.cell("context")), "context")
 		return []directory.PhoneRow{phone}
 	},
 }
@@ -54,6 +56,9 @@ var (
 	// A destination is a place in the dial plan: context, extension and priority.
 	freePBXExtension = regexp.MustCompile(`^(?:from-did-direct|from-internal|ext-local|ext-group|ext-queues|ext-meetme),(\d+),1$`)
 	freePBXMailbox   = regexp.MustCompile(`^ext-local,vm[ubsi](\d+),1$`)
+
+	// FreePBX stores names as its page shows them.
+	htmlEntity = regexp.MustCompile(`&#?\w+;`)
 
 	freePBXRecordings = []string{"recording_in_external", "recording_out_external", "recording_in_internal", "recording_out_internal"}
 )

@@ -53,7 +53,7 @@ var fusionPBX = system{
 		case "local", "inbound", "outbound":
 			r.remarkIf(true, partlyRecorded)
 		}
-		r.remarkIf(r.cell("toll_allow") != "", restricted)
+		r.refuseLimitIf(r.cell("toll_allow") != "", "toll_allow")
 		if alias := r.cell("number_alias"); alias != "" && alias != phone.Extension {
 			r.remarkIf(true, "a number_alias becomes an extension that forwards to its phone")
 			return []directory.PhoneRow{phone, {Extension: alias, Name: phone.Name, Forward: &directory.Forward{Always: directory.Destination(phone.Extension)}}}

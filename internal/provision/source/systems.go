@@ -28,7 +28,6 @@ var systems = []system{freePBX, fusionPBX, threeCX}
 const (
 	disabled       = "a disabled extension is left out (one that was imported before stays)"
 	partlyRecorded = "recording of only some calls is left out; set `record` if all may be recorded"
-	restricted     = "a phone's own limits on outside calls are left out, so it may call what its tenant may"
 	soundAttached  = "the e-mail about a message will have its sound attached"
 )
 
@@ -96,6 +95,13 @@ func (r *exportRow) fail(format string, args ...any) {
 func (r *exportRow) remarkIf(holds bool, text string) {
 	if holds {
 		r.remarks.Add(text, fmt.Sprintf("%.40s", r.extension()))
+	}
+}
+
+// refuseLimitIf stops at a phone with limits of its own on outside calls, so that only the operator can lift them.
+func (r *exportRow) refuseLimitIf(limited bool, column string) {
+	if limited {
+		r.fail("phone %.40s has its own limits on outside calls, which cannot be kept; empty its %s to let it call whatever its tenant may, or delete the row", r.extension(), column)
 	}
 }
 

@@ -69,7 +69,7 @@ var moves = map[string]struct {
 		{extension: 104, name: Door, realm: asterisk, ha1: 0123456789abcdef0123456789abcdef, record: on_demand}`,
 		"password",
 		[]string{
-			"on their phones", "may be recorded: 101", "busy_dest that is no extension or mailbox is left out: 101", "the same numbers: 101", "its tenant may: 101",
+			"on their phones", "may be recorded: 101", "busy_dest that is no extension or mailbox is left out: 101", "the same numbers: 101",
 			"out of its extension: 103", `import again: 101 (to "600")`, "digits is left out: 102", "one address is left out: 102", "until you set one: 102, 103",
 			`no whole number is left out: 103 ("103")`,
 		},
@@ -87,7 +87,7 @@ var moves = map[string]struct {
 			voicemail: {pin: "0471", email: desk@acme.example}},
 		{extension: 101, name: Lobby, auth_user: 101, password: hush-101}`,
 		"SrvcAccessPwd",
-		[]string{"forwarding rules", "may be recorded: 101", "its tenant may: 101", "stays): 102"},
+		[]string{"forwarding rules", "may be recorded: 101", "stays): 102"},
 	},
 	"3cx-20.csv": {
 		`{extension: 100, name: Réception, caller_id: +12025550100, voicemail: {pin: "047112", email: desk@acme.example}},

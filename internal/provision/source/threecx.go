@@ -43,7 +43,9 @@ var threeCX = system{
 				phone.Record = directory.RecordAlways
 			}
 		}
-		r.remarkIf(r.on("DisableExternalCalls") || r.on("PinProtect") || r.on("PinProtected"), restricted)
+		for _, column := range []string{"DisableExternalCalls", "PinProtect", "PinProtected"} {
+			r.refuseLimitIf(r.on(column), column)
+		}
 		return []directory.PhoneRow{phone}
 	},
 }

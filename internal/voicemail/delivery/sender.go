@@ -45,6 +45,7 @@ type sender struct {
 	prepare func(context.Context, outbox.Item) (*outgoing, error)
 
 	countedAt time.Time
+	shares    shares
 	inHand    sync.Map // By About.
 	failed    sync.Map // The error of each receiver that has failed in this round.
 }
@@ -53,6 +54,8 @@ type sender struct {
 func (s *sender) round(ctx context.Context) error {
 	s.count(ctx)
 	s.failed.Clear()
+	patience, cancel := context.WithTimeout(ctx, pollEvery)
+	defer cancel()
 	now := s.Now()
 	for note, err := range ledger.EachNote(ctx, s.Copy, string(s.box)) {
 		if err != nil {
@@ -63,18 +66,25 @@ func (s *sender) round(ctx context.Context) error {
 		} else if item.Due.After(now) {
 			break
 		} else {
-			s.begin(ctx, item)
+			s.begin(ctx, patience, item)
 		}
 	}
 	return nil
 }
 
-func (s *sender) begin(ctx context.Context, item outbox.Item) {
+// begin leaves an item to a later round if its tenant's share stays full until patience ends.
+func (s *sender) begin(ctx, patience context.Context, item outbox.Item) {
 	if _, taken := s.inHand.LoadOrStore(item.About, true); taken {
+		return
+	}
+	release, taken := s.shares.take(patience, item.About)
+	if !taken {
+		s.inHand.Delete(item.About)
 		return
 	}
 	s.slots <- struct{}{}
 	s.tasks.Go(func() {
+		defer release()
 		defer func() { <-s.slots }()
 		defer s.inHand.Delete(item.About)
 		s.try(ctx, item)

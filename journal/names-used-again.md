@@ -17,4 +17,4 @@ Rooms and entity tags use the count. It is not exported, since no meeting or tag
 
 Agents are cleared before the name is used again. The ledger finds an agent's status, its calls and its registration by one name, so a count would have changed its queries and each call's saved names.
 
-A new queue still goes on from the counts of a deleted one at its extension. Reports subtract two readings, and counts that fell would make them negative.
+A new queue gets a [baseline](bugs/api-new-queue-inherits-counts.md) instead. Reports subtract two readings, and counts that fell would make them negative.

@@ -1,13 +1,15 @@
-# The refusal of a barred forward tells a tenant which foreign numbers the cluster has
+# The refusal of a barred forward told a tenant which foreign numbers the cluster has
 
-**Open.** Rank 3. Refusing both would break forwards that work, and no other fix has been tried.
+**Fixed.**
 
-**Who found it.** A model that tested this part and had written none of it.
+**Who found it.** A model that tested and read this part, and had written none of it.
 
-**Promise.** V16, as in journal/bugs/api-put-tells-which-numbers-exist.md.
+**How it showed.** A tenant that may not call abroad set a forward. It got 200 for another tenant's British number, and 422 for a free one.
 
-**How it showed.** A tenant that may not call abroad PATCHes a forward: 200 for another tenant's British number, 422 for a free one. `POST /v1/calls` differs in the same way, but there the call really is allowed.
+**Cause.** `DeadEnd` passed every number of the cluster before it asked about barring.
 
-**Cause.** `DeadEnd` in internal/call/routing/deadend.go passes `target.Number != ""` before it asks about barring.
+**Fix.** For a tenant's token, the forward is judged as if the other tenant were not there. Accepting both would have brought back the dead ends that the page saved. A call to such a number still goes through, so a tenant can still learn of it by ringing it.
 
-**Test.** [The script](../../test/repro/api-forward-tells-which-numbers-exist) has the steps, and is expected to fail.
+**Test.** `TestAForwardTellsATenantNothingOfOthersNumbers`. [The script](../../test/repro/api-forward-tells-which-numbers-exist) has the steps.
+
+**Cost.** Only the operator can set a new forward to another tenant's number that would be barred outside. Stored ones stay.

@@ -8,7 +8,7 @@
 |---|---|---|
 | "Ann" saved Joanna, and "India" saved America/Indiana/Knox. | A typed name stood for its first partial match. | It stands only for the one option with just that name, which the API no longer lets longer names crowd out. Anything else goes to the API as typed, and is refused there. |
 | "Kolkata" was refused. | Chromium lists only Calcutta. | The typed city is also tried in each region. |
-| An import undid a change that was made after its preview. | The preview was never repeated. | Import repeats it, and shows a different one in place of importing. A change in the moment between those two requests is still overwritten. |
+| An import undid a change that was made after its preview. | The preview was never repeated. | Import repeats it, and shows a different one in place of importing. [A later fix](page-import-races-its-preview.md) closed the moment between those two requests. |
 | Saving twice deleted a colleague's forward. | An emptied field left an empty object, which counted as an edit of all forwards. | An object that was made only to hold a value goes with it. |
 | A form was saved onto a phone that had been deleted and added again. | After a 412 the form merged and saved by itself. | It always shows the merged form and asks. That costs a click where the changes did not collide. |
 | "Audio is arriving. Its longest gap was 108 ms" through an outage of 14 s. | The meter never said that audio had stopped, and got no more readings once a takeover had changed the stream. | It reads the connection's statistics, and counts the seconds of silence. The first guess, that the browser only forgets a source after 10 s, was wrong: with that mended, the test showed no audio in a call that had it. |
@@ -23,6 +23,6 @@
 | "All nodes up" with two of three servers drained. | | The header warns that none can take over. |
 | "Saved" after a greeting was refused. | | The first Save says that the old sound stays. |
 
-By the code, a 503 to the phone's REGISTER also ended its call and blamed the password. It now tries again. That has no test.
+By the code, a 503 to the phone's REGISTER also ended its call and blamed the password. It now tries again. `TestThePageShowsWhatIsTrue` runs that in Chromium, against a scripted WebSocket.
 
 **Tests.** `TestThePageSavesWhatWasTypedOrPreviewedOrAsks`, `TestThePageShowsWhatIsTrue`, `TestThePageOutlivesItsOwnNode` and `TestTheWebPagesPhonesTalkThroughATakeover`, all in Chromium.

@@ -139,7 +139,7 @@ func TestABackupDuringChangesHasOneProvisioningAndEveryNoteThatStayed(t *testing
 			states = states[len(states)-1:]
 			path, saved := filepath.Join(t.TempDir(), "backup"), make(chan error, 1)
 			go func() {
-				_, err := backup.Save(t.Context(), h.client, path, true, nil)
+				_, err := backup.Save(t.Context(), h.client, backup.File{Path: path}, true, nil)
 				saved <- err
 			}()
 			for len(saved) == 0 {

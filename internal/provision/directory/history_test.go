@@ -57,7 +57,7 @@ func TestASoundIsReplacedOnlyForThoseNamedAndIsListed(t *testing.T) {
 	refusedFor(t, s, beta, "menu 500 of acme plays another sound")
 	own := inAcme(Tenant{Menus: []Menu{{Extension: "502", Greeting: "hello"}}})
 	own.File.Audio = beta.File.Audio
-	want := []Difference{{"update", Ref{KindMenu, "acme", "500"}, []string{"greeting"}, ""}, {"add", Ref{KindMenu, "acme", "502"}, nil}}
+	want := []Difference{{"update", Ref{KindMenu, "acme", "500"}, []string{"greeting"}, ""}, {"add", Ref{KindMenu, "acme", "502"}, nil, ""}}
 	if _, diff := with(t, s, own); !reflect.DeepEqual(diff.Items, want) || diff.Updated != 1 {
 		t.Errorf("got %+v", diff)
 	}

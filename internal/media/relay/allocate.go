@@ -59,12 +59,17 @@ func (r *Relay) FreePercent(ip netip.Addr) int {
 	return free
 }
 
-// candidates yields some free anchors of the address's present share, and then all that are free or resting.
+// candidates yields some free anchors of the address's present share, then of the opposite one, which neither the last
+// holder nor the next prefers, and then all that are free or resting.
 func (r *Relay) candidates(ip netip.Addr) iter.Seq[netip.AddrPort] {
 	first, count := firstAnchor(r.config.Media), anchorsIn(r.config.Media)
 	return func(yield func(netip.AddrPort) bool) {
 		size, share := count/shares, int(r.view.Addresses[ip].Epoch%shares)
-		if low, taken := first+2*share*size, r.taken[ip]; r.taken.anyIdle(ip, low, low+2*size) {
+		for _, share := range [...]int{share, (share + shares/2) % shares} {
+			low, taken := first+2*share*size, r.taken[ip]
+			if !r.taken.anyIdle(ip, low, low+2*size) {
+				continue
+			}
 			for range min(pickyProbes, 4*size) {
 				if port := low + 2*rand.IntN(size); !taken.has(port) && !yield(netip.AddrPortFrom(ip, uint16(port))) {
 					return

@@ -17,10 +17,10 @@ import (
 	"stayline/internal/records"
 )
 
-func (h *harness) answerCallers(tenant, extension string, n int64) {
+func (h *harness) answerCallers(extension string, n int64) {
 	var txn notes.Txn
 	for _, of := range []records.Outcome{queue.Joined, records.Answered} {
-		txn.Add = append(txn.Add, notes.Addend{Key: queue.CountKey(notes.Tenant{Name: tenant}, extension, of), N: n})
+		txn.Add = append(txn.Add, notes.Addend{Key: queue.CountKey(notes.Tenant{Name: "acme"}, extension, of), N: n})
 	}
 	must(ledger.Notebook{Log: h.ledger}.Commit(h.Context(), txn))
 }
@@ -28,12 +28,12 @@ func (h *harness) answerCallers(tenant, extension string, n int64) {
 func TestQueueReportsOfToday(t *testing.T) {
 	h := newHarness(t)
 	h.addQueues()
-	h.answerCallers("acme", "601", 70)
+	h.answerCallers("601", 70)
 	meter := queues.Meter{Log: h.ledger}
 	for _, now := range []time.Time{time.Now().AddDate(0, 0, -1), time.Now()} {
 		must(0, meter.Read(t.Context(), must(h.nodes[0].provisioning.Latest(t.Context())), now))
 	}
-	h.answerCallers("acme", "601", 5)
+	h.answerCallers("601", 5)
 	h.expect(h.client, "lunch", []exchange{
 		{"GET /v1/queue-reports?today=" + zoneAtNoon(), "", 200, `"joined":5,"answered":5,`},
 		{"GET /v1/queue-reports", "", 200, `"joined":75,"answered":75,`},
@@ -47,14 +47,14 @@ func TestANewQueueInheritsNoCounts(t *testing.T) {
 	const path = " /v1/tenants/acme/queues/609"
 	add := exchange{"PUT" + path, `{"name":"Last","agents":["100"]}`, 200, ""}
 	h.expect(h.client, "lunch", []exchange{add})
-	h.answerCallers("acme", "609", 70)
+	h.answerCallers("609", 70)
 	meter := queues.Meter{Log: h.ledger}
 	for _, now := range []time.Time{time.Now().AddDate(0, 0, -1), time.Now()} {
 		must(0, meter.Read(t.Context(), must(h.nodes[0].provisioning.Latest(t.Context())), now))
 	}
-	h.answerCallers("acme", "609", 5)
+	h.answerCallers("609", 5)
 	h.expect(h.client, "lunch", []exchange{{"DELETE" + path, "", 200, ""}, add})
-	h.answerCallers("acme", "609", 2)
+	h.answerCallers("609", 2)
 	h.expect(h.client, "lunch", []exchange{
 		{"PATCH" + path, `{"name":"New"}`, 200, ""},
 		{"GET /v1/queue-reports?today=" + zoneAtNoon(), "", 200, `"New","joined":2,"answered":2,`},

@@ -1,0 +1,24 @@
+package relay
+
+import (
+	"net/netip"
+	"testing"
+)
+
+func TestSuccessiveHoldersShareNoPortUntilHalfAreUsed(t *testing.T) {
+	s := newSite(t)
+	ip, used := s.server().ip, map[netip.AddrPort]bool{}
+	for range 2 {
+		holder := s.server()
+		s.change(move(ip, holder, false))
+		check(t, holder.Hold(ip))
+		for holder.FreePercent(ip) > 60 {
+			at := must(holder.Allocate(ip))
+			if used[at] {
+				t.Fatalf("%s was given out again", at)
+			}
+			used[at] = true
+		}
+		holder.Close()
+	}
+}

@@ -43,7 +43,7 @@ func (a *arrival) adopt(c *stream) {
 	defer c.mu.Unlock()
 	s, now := c.site, clock.BootNow()
 	if c.state.Adopt(now, a.Mark, time.Since(a.since)); !s.wasHanded(a) {
-		c.state.Suspect(s.t.unservedSince(now, c.state.Heard()))
+		c.state.Suspect(s.t.unservedSince(now, c.state.Heard(), takeoverTime))
 	}
 }
 

@@ -46,13 +46,13 @@ func (c *stream) arrived(at clock.Boot) {
 // takeoverTime is how soon after an outage the addresses of a server that was lost in it are taken over.
 const takeoverTime = 5 * time.Second
 
-// unservedSince returns the start of the outage that a takeover follows, or 0. A new incarnation must assume one before
+// unservedSince returns the start of the outage that a takeover follows so soon, or 0. A new incarnation must assume one before
 // its start, unless the peer has been heard since then.
-func (t *Transport) unservedSince(now, heard clock.Boot) clock.Boot {
+func (t *Transport) unservedSince(now, heard clock.Boot, soon time.Duration) clock.Boot {
 	switch from, to, _ := t.lastOutage(); {
-	case to != 0 && now.Sub(to) < takeoverTime:
+	case to != 0 && now.Sub(to) < soon:
 		return from
-	case now.Sub(t.started) < takeoverTime && heard < t.started:
+	case now.Sub(t.started) < soon && heard < t.started:
 		return t.started.Add(-connection.LongestHeld)
 	}
 	return 0

@@ -75,7 +75,8 @@ func hasten(c *stream, read uint32) {
 // hastenAhead is hasten for a peer that lacks its last ACK, and comes before the socket that would send that. Linux takes
 // no more hints once an ACK has covered anything new, and yet keeps its long timer if that is only part of a segment.
 func (a *arrival) hastenAhead(s *site) {
-	if now := clock.BootNow(); s.wasHanded(a) || s.t.unservedSince(now, now.Add(-a.Quiet-time.Since(a.since))) == 0 {
+	const slowTakeover = 6 * takeoverTime // A needless hint does no harm.
+	if now := clock.BootNow(); s.wasHanded(a) || s.t.unservedSince(now, now.Add(-a.Quiet-time.Since(a.since)), slowTakeover) == 0 {
 		return
 	}
 	for _, offset := range a.Earlier {

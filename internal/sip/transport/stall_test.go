@@ -78,7 +78,9 @@ func TestAPhoneWhoseLastAckWasLostWithItsServerIsHeardSoonAfterAnOutage(t *testi
 		left, _ := p.backOffForLong()
 		r.path.promptICMP.Store(true)
 		r.path.lose(p.port, nil)
-		r.afterOutage = true
+		for i := range left {
+			left[i].Age += longBackOff
+		}
 		back := time.Now()
 		r.takeOver(left, func() {})
 		if p.wantAnswered(request); time.Since(back) > longBackOff*3/4 {

@@ -46,6 +46,11 @@ func Load(path string) (Node, error) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
 	}
+	if hook := node.Addresses.Hook; len(hook) > 0 && strings.Contains(hook[0], "/") && !filepath.IsAbs(hook[0]) { // A bare name is looked for in PATH.
+		if hook[0], err = filepath.Abs(filepath.Join(filepath.Dir(path), hook[0])); err != nil {
+			return Node{}, err
+		}
+	}
 	if cert, key := node.LocalCertificate(); node.Server && node.SIP.TLSCert == "" {
 		if _, err := os.Stat(cert); err == nil {
 			node.SIP.TLSCert, node.SIP.TLSKey = cert, key

@@ -76,3 +76,16 @@ func TestASettingMayBeAppendedAgainWithTheSameValue(t *testing.T) {
 		t.Errorf("%+v, %v", node, err)
 	}
 }
+
+func TestAHooksRelativePathStartsAtTheFile(t *testing.T) {
+	for written, beside := range map[string]bool{"./move": true, "move": false, "/bin/move": false} {
+		node, err := load(t, strings.Replace(good, "mode: arp", "mode: hook\n  hook: ["+written+"]", 1))
+		want := written
+		if beside {
+			want = filepath.Join(node.DataDir, "../move")
+		}
+		if err != nil || node.Addresses.Hook[0] != want {
+			t.Errorf("%s gives %q, %v", written, node.Addresses.Hook, err)
+		}
+	}
+}

@@ -11,6 +11,8 @@ The second call had been transferred 1.4 s before the fault. It lacked 709 ms be
 
 **Fix.** The recorder leaves out a mixer's silence while the peer's own packets are overdue, and fills it in only if their numbers show no loss. After a turn in which nothing came either way, it does the same with the silence after comfort noise, for up to 28 s. It also stores every 0.5 s, in place of 0.75 s, so that a crash costs less.
 
+**Reruns.** A copy with 90 calls and many more supervisors ran twice on five cores, and neither run had a gap that was not listed. The first shared its cores with other tests and failed: a lease lapsed, and a recording lacked a listed 2,074 ms. The second passed, with 528 ms at worst.
+
 **What remains.** In a room, a recording has what its party heard, and does not list what the mixer lacked of another party. If a call ends before a sender's packets return, nothing shows whether that spoke, and the time counts as silence.
 
 **Test.** `TestSpeechThatNeverReachedAMixerIsListed` and `TestSpeechThatBeginsInAnOutageAfterComfortNoiseIsListed`.

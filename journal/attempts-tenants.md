@@ -5,7 +5,7 @@
 | A feature server asserts any number, and good tokens fail. | New tests | Fixed: [the first](bugs/signed-feature-server-asserts-any-number.md) and [the second](bugs/signed-good-tokens-fail.md). |
 | A backup is not encrypted. | `TestAnEncryptedBackupIsRestoredByItsPassphraseAlone` | Partly fixed. `--passphrase-file` encrypts it with age, and the manual's command has it. The bare command cannot encrypt: its file must open with nothing else after every machine is lost, so it opens for anybody. The test cannot run without the option, so it was not seen to fail. |
 | An import lifts a phone's limits, and premium numbers are open. | New tests | [Fixed](bugs/operator-import-lifts-phones-limits.md). |
-| A deleted tenant's calls count against its namesake's `max_calls`, and may hear its prompts. | A draft of a test, which failed before its check | Open. The likely fix stores the tenant's date of deletion in each leg and its scope, and gives a prompt no tenant once that is hidden. |
+| A deleted tenant's calls count against its namesake's `max_calls`, and may hear its prompts. | New tests | [Fixed](bugs/namesake-shares-lines-and-prompts.md). |
 | A port is used again within 10 s of a kill, and an old stream can be latched. | `TestSuccessiveHoldersShareNoPortUntilHalfAreUsed` | Partly fixed. Once its quarter was full, a holder took resting ports and its predecessor's as readily as unused ones. It now takes the opposite quarter first. Past half of the ports both faults remain. The run that saw 3.6 s was not repeated. |
 | A neighbour behind the same NAT wins a call's audio. | Only read | Open. Before the first packet, swapping the phone and the neighbour changes nothing that the server can see, so no rule is right in both cases without a key. |
 | A UDP phone on another's NAT port gets its calls. | Only read | Open. Until the new phone sends, the server sees the same as if the old one were there. Two phones with one Via look like phones behind one proxy. |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -27,8 +28,14 @@ func (m *limits) mayCount(now time.Time) bool {
 	return !m.counting && m.rounds.countAt.IsZero()
 }
 
-func tenantScope(l *leg.Leg) Scope { return Scope("tenant/" + l.Party.Tenant) }
-func trunkScope(l *leg.Leg) Scope  { return Scope("trunk/" + l.Trunk) }
+func tenantScope(l *leg.Leg) Scope {
+	if after := l.Place.TenantAfter; after > 0 {
+		return Scope("tenant/" + l.Party.Tenant + "/" + strconv.FormatInt(after, 10))
+	}
+	return Scope("tenant/" + l.Party.Tenant)
+}
+
+func trunkScope(l *leg.Leg) Scope { return Scope("trunk/" + l.Trunk) }
 
 // limited reports whether the leg counts: every leg to the outside does, from its INVITE until it leaves.
 func limited(l *leg.Leg) bool { return !l.IsPhone() && (l.State == leg.Ringing || l.State == leg.Up) }

@@ -22,6 +22,6 @@ Contacts, lamps and the alert's webhook are not in the directory, and have a che
 
 A deletion that is dated over a minute ahead is ignored by calls. A mistake in `former_tenants` would else have hidden a tenant from its own calls.
 
-**What is left.** Until the old calls end, their lines count against the namesake's `max_calls`. The relay finds sounds by name, so they may hear a namesake's prompts.
+[A later fix](namesake-shares-lines-and-prompts.md) parted their lines and prompts too.
 
 **Tests.** `TestAFormerTenantsCallReachesNothingOfANamesakes`, `TestANamesakeNeitherSeesNorFindsAFormerTenantsCall` and `TestANamesakeGetsNoAlertOfAFormerTenants`.

@@ -98,6 +98,8 @@ type Place struct {
 	Branch int `cbor:"1,keyasint,omitempty"`
 	// Counted says that it has passed the limits on concurrent calls.
 	Counted bool `cbor:"2,keyasint,omitempty"`
+	// TenantAfter tells the tenant against whose limit it counts from others of that name, as in notes.Tenant.
+	TenantAfter int64 `cbor:"197,keyasint,omitempty" level:"3"`
 	// Referred says that it has made a transfer in its present dialog.
 	Referred bool `cbor:"3,keyasint,omitempty"`
 	// Line is its index in the record while its bill is open. EndsCall says that the call lasted no longer than it.

@@ -56,6 +56,8 @@ type World struct {
 	Held []string
 
 	serial uint32
+	// Deleted says that Tenant has been deleted since the call reached it.
+	Deleted bool
 }
 
 // NewFile returns a name for a recording that the call has not used. It has the time in it, because a caller that repeats
@@ -251,6 +253,9 @@ func (s *Script) play(w World, prompt media.Sounds, p phase) {
 	s.enter(p, time.Time{})
 	s.Serial++
 	s.Prompt = media.Prompt{Number: s.Serial, Tenant: w.Tenant, Sounds: prompt, At: media.InstantOf(w.Now)}
+	if w.Deleted { // The relay would find a namesake's prompts.
+		s.Prompt.Tenant = ""
+	}
 }
 
 func (s *Script) played() bool { return s.Prompt.Number == 0 }

@@ -368,7 +368,7 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 		known.to = e.left()
 	}
 	if j.world.plan.Rough || e.party.stream != nil { // A slow response shows only that the end was there when it was asked.
-		known.from -= copyGap
+		known.from -= 3 * txn.T1
 	}
 	return known
 }

@@ -40,7 +40,8 @@ type judge struct {
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
 	outages   []span
-	alarms    []time.Duration // When a server was seen to take itself for cut off, or a call panicked.
+	alarms    []time.Duration // When a call panicked.
+	cutOffs   []*blow         // When a server was seen to take itself for cut off.
 	// servers has who last served each address, unserved since when nobody has, and gaps the times in which that can
 	// make a message late.
 	servers  map[netip.Addr]*incarnation

@@ -6,10 +6,7 @@ import "testing"
 
 // Each of these fails, though its bill is within its doubt: see journal/bugs/wrong-bills-in-rare-seeds.md.
 func TestSeedsWhoseBillsCouldBeMorePrecise(t *testing.T) {
-	replaySeeds(t, Draw, map[string][]uint64{"two drains lose two copies of a callee's 200": {70196093}})
-	replaySeeds(t, DrawAnswered, map[string][]uint64{"small doubts at a call's start and end add up": {61010971}})
-	replaySeeds(t, DrawHarsh, map[string][]uint64{
-		"a callee's doubt reaches back to before its INVITE left":      {70012490},
-		"a move takes a silent end's connection just before an outage": {70013530},
-	})
+	replaySeeds(t, DrawDrains, map[string][]uint64{"a carrier's call has a needless doubt": {91000942}})
+	replaySeeds(t, DrawOffice, map[string][]uint64{"a call is answered while both servers drain": {95000331}})
+	replaySeeds(t, DrawAnswered, map[string][]uint64{"an ACK is lost with its owner, and the heir stalls": {95000557}})
 }

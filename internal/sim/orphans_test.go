@@ -59,17 +59,19 @@ func TestCallWhoseClaimSeemsToFailGoesOn(t *testing.T) {
 
 // The judge would hold the record against the ends, so the call has none.
 func TestUnreadableCallGetsARecordAndKeepsNoServerInTheCluster(t *testing.T) {
-	tell(t, func(s *stage) {
-		w := s.world
-		w.foreseen = "is unreadable"
-		owner, damaged := w.routes[s.alice.server.Addr()], []byte{0xff}
-		call := ledger.CallOf(cluster.Owned{ID: "damaged", Summary: cluster.CallSummary{Tenant: "t0", StartedAt: epoch, Answered: true}})
-		call.Value, call.Audio = damaged, damaged
-		ledger.Submit(owner.ledger, ledger.Usual, &ledger.Save{Writes: []ledger.Write{{Call: call}}}, func(ledger.Saved, error) {})
-		s.pause(time.Second)
-		w.faults.strike(Fault{Kind: Crash}, owner.node)
-		if r := s.record(); r.Tenant != "t0" || r.Cause != "server_lost" || r.AnsweredAt == nil || r.BillableMS != 0 {
-			s.broken("the record is %+v", r)
-		}
-	})
+	tell(t, inheritUnreadableCall)
+}
+
+func inheritUnreadableCall(s *stage) {
+	w := s.world
+	w.foreseen = "is unreadable"
+	owner, damaged := w.routes[s.alice.server.Addr()], []byte{0xff}
+	call := ledger.CallOf(cluster.Owned{ID: "damaged", Summary: cluster.CallSummary{Tenant: "t0", StartedAt: epoch, Answered: true}})
+	call.Value, call.Audio = damaged, damaged
+	ledger.Submit(owner.ledger, ledger.Usual, &ledger.Save{Writes: []ledger.Write{{Call: call}}}, func(ledger.Saved, error) {})
+	s.pause(time.Second)
+	w.faults.strike(Fault{Kind: Crash}, owner.node)
+	if r := s.record(); r.Tenant != "t0" || r.Cause != "server_lost" || r.AnsweredAt == nil || r.BillableMS != 0 {
+		s.broken("the record is %+v", r)
+	}
 }

@@ -36,28 +36,31 @@ func (f *faults) noteBlow(s span, nodes ...*node) {
 
 // followBlows notes whom the present faults strike.
 func (j *judge) followBlows() {
+	for _, b := range j.world.faults.blows {
+		if j.world.now <= b.to && len(b.nodes) > 0 {
+			j.follow(b)
+		}
+	}
+}
+
+func (j *judge) follow(b *blow) {
 	w := j.world
-	for _, b := range w.faults.blows {
-		if w.now > b.to || len(b.nodes) == 0 {
-			continue
+	hit := func(inc ident.Incarnation) bool {
+		return w.incarnations[inc] != nil && slices.Contains(b.nodes, w.incarnations[inc].node)
+	}
+	at := func(ip netip.Addr) bool {
+		return hit(w.store.view.Addresses[ip].Holder) || w.routes[ip] != nil && hit(w.routes[ip].self.Incarnation)
+	}
+	owned := map[string]bool{}
+	for _, call := range w.store.liveCalls() {
+		if c, err := call.Owned(); hit(call.Owner) && err == nil {
+			owned[c.Summary.Tenant] = true
 		}
-		hit := func(inc ident.Incarnation) bool {
-			return w.incarnations[inc] != nil && slices.Contains(b.nodes, w.incarnations[inc].node)
-		}
-		at := func(ip netip.Addr) bool {
-			return hit(w.store.view.Addresses[ip].Holder) || w.routes[ip] != nil && hit(w.routes[ip].self.Incarnation)
-		}
-		owned := map[string]bool{}
-		for _, call := range w.store.liveCalls() {
-			if c, err := call.Owned(); hit(call.Owner) && err == nil {
-				owned[c.Summary.Tenant] = true
-			}
-		}
-		for _, e := range w.street.ends {
-			if !b.struck[e] && (owned[fmt.Sprint("t", e.party.stage.tenant)] || at(e.Server().Addr()) || at(e.party.server.Addr()) || at(e.anchor.Addr()) ||
-				e.confirmedAt == 0 && at(e.calledFrom)) {
-				b.struck[e] = true
-			}
+	}
+	for _, e := range w.street.ends {
+		if !b.struck[e] && (owned[fmt.Sprint("t", e.party.stage.tenant)] || at(e.Server().Addr()) || at(e.party.server.Addr()) || at(e.anchor.Addr()) ||
+			e.confirmedAt == 0 && at(e.calledFrom)) {
+			b.struck[e] = true
 		}
 	}
 }

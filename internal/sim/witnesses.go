@@ -82,15 +82,18 @@ func (j *judge) passesForHold(e *end) bool {
 	return found && trouble.to > lastCopy && !slices.ContainsFunc(j.readings[readingKey{e.DialogID(), "BYE"}], kept)
 }
 
-// disturbedIn is troubleIn, and counts a server's taking itself to be cut off as a fault of ours, even if it is mistaken.
+// disturbedIn is troubleIn, and counts it as a fault of ours if one of the end's servers takes itself to be cut off, even by mistake.
 func (j *judge) disturbedIn(e *end, s span) bool {
-	return j.troubleIn(e, s) || slices.ContainsFunc(j.alarms, func(at time.Duration) bool { return s.from-copyGap < at && at < s.to+recoveryTime })
+	near := func(at time.Duration) bool { return s.from-copyGap < at && at < s.to+recoveryTime }
+	return j.troubleIn(e, s) || slices.ContainsFunc(j.alarms, near) || slices.ContainsFunc(j.cutOffs, func(b *blow) bool { return b.struck[e] && near(b.from) })
 }
 
 func (j *judge) noteAlarms() {
 	for _, server := range j.world.store.view.Servers {
-		if server.Ends.Silent() {
-			j.alarms = append(j.alarms, j.world.now)
+		if in := j.world.incarnations[server.Incarnation]; in != nil && server.Ends.Silent() {
+			b := &blow{span: span{j.world.now, j.world.now}, nodes: []*node{in.node}, struck: map[*end]bool{}}
+			j.follow(b)
+			j.cutOffs = append(j.cutOffs, b)
 		}
 	}
 }

@@ -127,3 +127,13 @@ Each of these bills is within its doubt. `go test -tags open ./internal/sim -run
 - Answered 61010971 has a needless doubt. Those of 0.28 s at its start and 0.75 s at its end add up to over a second.
 
 **Tests.** `TestEndThatAsksToHoldInALongOutageIsNotTakenToHaveLeftThen`, `TestSeedsThatOnceGaveAShortBill`, `TestSeedsThatOnceGaveANeedlessDoubt`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.
+
+## Three other seeds
+
+At 98bdba91 the four seeds of the open test passed. I did not find out whether a fix or a shift of their random numbers did that. Fresh seeds show that the kind is not gone, so the open test now plays these. None is fixed.
+
+| Seed | What shows |
+|---|---|
+| Drain 91000942 | A carrier's call is 0.6 to 1.1 s short, with a doubt of 1.8 s that the judge finds needless. Its end is undisturbed, so the error is in its start. |
+| Office 95000331 | A call that is answered while both servers drain is 0.5 to 1 s short, with a doubt of 2 s. |
+| Answered 95000557 | The caller's ACK dies with the owner, and the heir stalls for 2 s just after its claim. The bill is 1.6 s shorter than the judge wants. |

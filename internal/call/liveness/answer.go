@@ -35,6 +35,9 @@ type Answer struct {
 	witnessed bool     // An anchor that was listening from Given on had the caller's first packet.
 	// inheritedAt is when this owner took the call over. The last may have been lost before the 200 had left.
 	inheritedAt time.Time
+	ackedAt     time.Time // When the first message came that shows it.
+	// byEarlyMedia says that this owner had the first sign, and that it was the audio of a caller with early media.
+	byEarlyMedia bool
 }
 
 // Answered reports whether the end has given or been given a 200 to the first INVITE.
@@ -43,9 +46,19 @@ func (e *Evidence) Answered() bool { return !e.Answer.Given.IsZero() }
 // Confirmed reports whether something has shown that the end has the answer.
 func (e *Evidence) Confirmed() bool { return !e.Answer.Shown.IsZero() }
 
-// Start returns the time from which an answered end is billed. Later evidence can only move it back, once it is Confirmed.
+// Start returns the time from which an answered end is billed.
 func (e *Evidence) Start() time.Time {
-	return txn.Latest(e.Answer.Given, e.Answer.Shown.Add(-answerTrip))
+	return txn.Latest(e.Answer.Given, e.answerShown().Add(-answerTrip))
+}
+
+// answerShown prefers a caller's ACK to its early media if the 200 left just as a fault ended, and so may have lost copies.
+// Holding the ACK back gains the caller no more than longestHoldUp.
+func (e *Evidence) answerShown() time.Time {
+	a := &e.Answer
+	if !a.byEarlyMedia || a.witnessed || a.ackedAt.IsZero() || a.Given.Sub(e.Back()) > Precision || e.Back().Sub(a.Given) > closeEnough {
+		return a.Shown
+	}
+	return txn.Earliest(a.ackedAt, a.Shown.Add(longestHoldUp))
 }
 
 // CalleeAnswered notes the end's own 200.
@@ -141,6 +154,7 @@ func (w *Watch) Sent(at time.Time) {
 func (e *Evidence) Acknowledged(at time.Time) {
 	if e.Answered() {
 		lower(&e.Answer.Shown, at)
+		lower(&e.Answer.ackedAt, at)
 	}
 }
 
@@ -167,8 +181,9 @@ func (e *Evidence) heard(h hearing) {
 	if e.Answer.EarlyMedia && !e.Answer.witnessed {
 		raise(&first, e.Answer.inheritedAt)
 	}
-	if !h.last.Before(first) && h.last.After(e.Answer.Given) {
-		e.Acknowledged(first)
+	if e.Answered() && !h.last.Before(first) && h.last.After(e.Answer.Given) {
+		e.Answer.byEarlyMedia = e.Answer.byEarlyMedia || e.Answer.EarlyMedia && !e.Confirmed()
+		lower(&e.Answer.Shown, first)
 		e.allowForDelay()
 	}
 }

@@ -81,7 +81,7 @@ func (w *Watch) store() *Stored {
 		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.found(pauses),
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
-	if !w.Answered() {
+	if s.Answer.Shown = w.answerShown(); !w.Answered() {
 		s.RangAt, s.CancelledAt = w.RangAt, w.CancelledAt
 	}
 	if w.Reinvited.Sub(s.Seen) > closeEnough {

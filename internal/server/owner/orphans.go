@@ -7,6 +7,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call"
 	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
@@ -56,6 +57,9 @@ func (o *Owner) writeOff(c *hosted, done func()) {
 		if summary.Answered {
 			write.Record.AnsweredAt, write.Record.Status = &now, sipgo.StatusOK
 			write.Record.DoubtMS = now.Sub(write.Record.StartedAt).Milliseconds()
+		}
+		if len(o.View.Followed) > 0 {
+			write.Notes = call.Farewell(o.env(c), c.id, summary, why.Cause)
 		}
 	}
 	o.end(write, done)

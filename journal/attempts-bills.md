@@ -9,7 +9,7 @@
 | No simulated call reached another tenant. | `TestNeighbourSeeds`, on 1,500 seeds | It passes a call through transfers, menus, queues, pickups and parking, and found no bug. It fails when a moved leg's time is made to count twice. |
 | Early media is billed before its 200. | A unit test, and the seeds | [Fixed](bugs/early-media-billed-before-its-200.md). |
 | A call that is written off gives no `call.ended`. | A story | [Fixed](bugs/written-off-call-never-ends-in-events.md). |
-| Rare seeds have a short bill or a needless doubt. | The old seeds and fresh ones | [Open](bugs/wrong-bills-in-rare-seeds.md#three-other-seeds), in other seeds. |
+| Rare seeds have a short bill or a needless doubt. | The old seeds and fresh ones | [Open](bugs/wrong-bills-in-rare-seeds.md#other-seeds), in other seeds. |
 
 ## Not attempted
 

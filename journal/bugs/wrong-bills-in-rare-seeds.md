@@ -128,7 +128,7 @@ Each of these bills is within its doubt. `go test -tags open ./internal/sim -run
 
 **Tests.** `TestEndThatAsksToHoldInALongOutageIsNotTakenToHaveLeftThen`, `TestSeedsThatOnceGaveAShortBill`, `TestSeedsThatOnceGaveANeedlessDoubt`, `internal/call/liveness/rules_test.go`, `TestCallerWhoseAnswerIsOvertakenByOurByeIsCleared`, `TestHeirDoesNotBillPastAByeThatWaitedForASlowSave` and `TestSilentEndThatHasVanishedIsNotBilledForAStretchedLease`.
 
-## Three other seeds
+## Other seeds
 
 At 98bdba91 the four seeds of the open test passed. I did not find out whether a fix or a shift of their random numbers did that. Fresh seeds show that the kind is not gone, so the open test now plays these. None is fixed.
 
@@ -137,3 +137,4 @@ At 98bdba91 the four seeds of the open test passed. I did not find out whether a
 | Drain 91000942 | A carrier's call is 0.6 to 1.1 s short, with a doubt of 1.8 s that the judge finds needless. Its end is undisturbed, so the error is in its start. |
 | Office 95000331 | A call that is answered while both servers drain is 0.5 to 1 s short, with a doubt of 2 s. |
 | Answered 95000557 | The caller's ACK dies with the owner, and the heir stalls for 2 s just after its claim. The bill is 1.6 s shorter than the judge wants. |
+| Silent 95000042 | The network loses a pulse, and the owner dies before it saves the answer to the re-INVITE that follows. The heir bills to the last saved sign, 1.2 s less than the judge wants. This came with [the shorter bill](vanished-end-on-a-connection-billed-to-a-fault.md#the-shorter-bill). |

@@ -16,3 +16,13 @@ Servers that survive an outage now [hasten their phones too](history-tcp-phone-o
 It failed later, on an overloaded machine, after a cut between the sites: the cluster was not back at work within 200 s, a call to a browser got 480, and three ends got a needless re-INVITE. Leases kept lapsing meanwhile, and a parted server waits for a calm minute. That was not traced further.
 
     audit run --length 4m --seed 2803 --sites 20ms --services --rate 2 --phones 100 --faults long-outage,site-loss,site-cut,site-freeze
+
+## The resets, traced
+
+[The resets are fixed](phone-whose-last-ack-was-lost-ignores-hints.md). With `--faults long-outage` alone, five outages broke seven connections and two lamps before, and none afterwards. That run still fails, for reasons that were not traced:
+
+- Five calls through a menu were billed 5 to 75 s beyond the audit's count, and two of those callers were never cleared. Both showed before the fix too.
+- Two callers whose callees were gone before the answer stayed connected, and were billed for 75 s. That showed in both runs after the fix, and not in the two before it.
+- The caller of one call that was picked up waited for its answer.
+
+An earlier run, on overloaded cores, also had one callee hung up just after an outage in which it had answered.

@@ -14,7 +14,7 @@
 
 Our first guess, a round-trip estimate that the late ACK had inflated, was wrong.
 
-**Fix.** A mark has the offsets of the three before it, and the heir sends its hints for those 20 ms before it makes the socket. Without that wait the ACK overtook them in one test of 30. A phone's connection is kept wherever it comes from, and the limit for the rest of a message waits for a stalled peer.
+**Fix.** A mark has the offsets of the three before it, and the heir sends its hints for those 20 ms before it makes the socket. Without that wait the ACK overtook them in one test of 30. Sending them only within 5 s of the outage left two phones of an overloaded audit unheard, we think, so that is now 30 s. A phone's connection is kept wherever it comes from, and the limit for the rest of a message waits for a stalled peer.
 
 **Test.** `TestAPhoneWhoseLastAckWasLostWithItsServerIsHeardSoonAfterAnOutage` and `TestAPhoneThatStallsInsideAMessageAtACarriersAddressIsKept`.
 

@@ -22,3 +22,15 @@ A server found its ends silent in one stop, and another fenced it on the first l
 
 A server whose own answers come late now waits up to 1.5 s before it replaces another, which a real cut at such a time costs too. Two runs then had 0 and 1 false takeovers. The test is `TestAServerWhoseEndsAnswerLateIsSlowToReplaceAnother`.
 The lab called those runs void, since its phones ran up to 40 s late, so their 16 to 32 wrong bills say little. The runs in the table were not repeated, and seven servers on one busy core did not start at all.
+
+## Servers and phones starved together
+
+Four servers with 120 calls shared two cores with their phones and with busy loops for 52 s. One server was drained and stopped meanwhile, and another was lost.
+
+| Loops | The lab's own lateness | Saved calls lost | Why |
+|---|---|---|---|
+| 40 | 3.8 s | 0 | New calls got 503. |
+| 120 | 17 s | 99 | Both servers were members, of three, so the store had no majority. That run says nothing. |
+| 120, with separate members | 15 s | 50 | No healthy server was fenced. The losses that the judge printed were ends that hung up for silence, one on a server that no fault touched. The store took 7 to 8 s over each fence. Five bills were wrong, five records missing and six calls stuck. |
+
+No fix was tried. A run in which the ends do not count their own lateness as silence would be the next step.

@@ -1,0 +1,25 @@
+# Attempts at the faults of leases, addresses and sites
+
+| Fault | What was done | Result |
+|---|---|---|
+| SIP waits for ARP | A test on the kernel. The audit's seed was not repeated. | [Fixed](bugs/sip-waits-for-arp.md) |
+| A starved cluster loses calls | Three runs on two cores | [Open](bugs/starved-cluster-loses-calls.md) |
+| Resets after a long outage, and hints that do nothing for a busy connection | The audit, with `ss` on the phones' side | [Fixed](bugs/phone-whose-last-ack-was-lost-ignores-hints.md). [Other findings](bugs/long-outage-in-two-sites.md) stay open. |
+| A drain during a cut | Eight runs of its scenario | [Fixed](bugs/drain-during-cut-between-sites.md) |
+| A phone that gets no ICMP is unheard | Read | [Open](bugs/phone-unheard-after-outage.md); no further way was found |
+| Resets after a backup's blip | Not run | [Open](bugs/audit-findings-not-traced.md) |
+| A crash's heir is cut off from its phones alone | The virtual clock | [Fixed](bugs/heir-cut-from-phones-keeps-address.md) for addresses with phones on UDP |
+| Only a carrier's way is cut | The virtual clock | [Fixed](bugs/trunk-stays-with-server-cut-from-carrier.md) |
+| A real cut after a dark office; a silent carrier drains servers without phones | Read. Such a server has nobody else to ask, so it cannot tell that from a cut. | Not attempted |
+| A hung hook costs 28 s | Read. That is the default of 25 s for a move and 3.5 s more, and a slow cloud looks the same. `move_time` shortens it. | Unchanged |
+| `drain --site` skips a fenced server | Its script | [Fixed](bugs/operator-site-drain-skips-unreachable-server.md) |
+| Calls between two subnets stay silent | A test of the rule | [Fixed](bugs/unnamed-subnets-have-no-way-round.md) for sites without names. Lossy links and clusters whose members all run servers were not attempted. |
+| No server has an IPv6 session | Read. `strandedFamily` already keeps them fit. | The drain and `status` are [fixed](bugs/bgp-family-without-session-in-drain-and-status.md) |
+| An office on IPv6 counts as many hosts | The virtual clock | [Fixed](bugs/ipv6-office-counts-as-many-hosts.md) |
+| A false `address_removed` | A test on the kernel | [Fixed](bugs/expired-address-blamed-on-another-program.md) |
+| Missing re-INVITEs with slow moves | Traced, and one fix tried | [Open](bugs/heir-paces-reinvites-too-slowly.md) |
+| A drain between subnets waits for no ringing call | Read | `wouldCut` already asks `Leaving` |
+| `stranded`, `mayGoUnheard`, `watchUnsaved` and the lamps' interval ask only whether an address is fixed | Read; they still do | Not attempted |
+
+These were not reached: a lone server beyond a cut that is fenced again and again; the collapse of a hundred servers; the old boot storms' records and calls; an early announcement that no fence follows;
+supervisors' gaps in a drain; the gaps and stale packets of large sites' drains; lamps around a site's loss; an address that changes its home; a false fence with `fixed`; and BGP after a majority's freeze.

@@ -22,7 +22,7 @@ It failed later, on an overloaded machine, after a cut between the sites: the cl
 [The resets are fixed](phone-whose-last-ack-was-lost-ignores-hints.md). With `--faults long-outage` alone, five outages broke seven connections and two lamps before, and none afterwards. That run still fails, for reasons that were not traced:
 
 - Five calls through a menu were billed 5 to 75 s beyond the audit's count, and two of those callers were never cleared. Both showed before the fix too.
-- Two callers whose callees were gone before the answer stayed connected, and were billed for 75 s. That showed in both runs after the fix, and not in the two before it.
+- Two callers whose callees were gone before the answer stayed connected, and were billed for 75 s. That showed in both runs after the fix, and not in the two before it. In the one that was read, the cluster answered as a ring group's time ran out, so the audit may misjudge an overflow.
 - The caller of one call that was picked up waited for its answer.
 
 An earlier run, on overloaded cores, also had one callee hung up just after an outage in which it had answered.

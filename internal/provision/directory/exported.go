@@ -112,6 +112,9 @@ const longestLocalNumber = 9
 // begin with the national prefix or the country code, since a local number could pass for one in another area.
 func (a *adapter) public(at place, row *PhoneRow, written string) string {
 	if e164.fits(written) {
+		if number, err := phonenumbers.Parse(written, ""); err != nil || phonenumbers.IsPossibleNumberWithReason(number) != phonenumbers.IS_POSSIBLE {
+			return ""
+		}
 		return written
 	}
 	if len(written) < shortestOutsideNumber || !dialled.fits(written) {
@@ -132,6 +135,9 @@ func (a *adapter) public(at place, row *PhoneRow, written string) string {
 	whole := fmt.Sprint(number.GetCountryCode(), national)
 	prefix := phonenumbers.GetNddPrefixForRegion(region, true)
 	mayBeLocal := home != 1 && !strings.HasPrefix(written, prefix) && (written == national || len(written) <= longestLocalNumber)
+	if prefix == "" { // Only its first digits can tell a whole number there.
+		mayBeLocal = !phonenumbers.IsValidNumber(number)
+	}
 	if mayBeLocal || number.GetCountryCode() == 1 && !northAmerican.MatchString(whole) {
 		return ""
 	}

@@ -7,7 +7,7 @@
 | An import lifts a phone's limits, and premium numbers are open. | New tests | [Fixed](bugs/operator-import-lifts-phones-limits.md). |
 | A deleted tenant's calls count against its namesake's `max_calls`, and may hear its prompts. | New tests | [Fixed](bugs/namesake-shares-lines-and-prompts.md). |
 | A port is used again within 10 s of a kill, and an old stream can be latched. | `TestSuccessiveHoldersShareNoPortUntilHalfAreUsed` | Partly fixed. Once its quarter was full, a holder took resting ports and its predecessor's as readily as unused ones. It now takes the opposite quarter first. Past half of the ports both faults remain. The run that saw 3.6 s was not repeated. |
-| A neighbour behind the same NAT wins a call's audio. | Only read | Open. Before the first packet, swapping the phone and the neighbour changes nothing that the server can see, so no rule is right in both cases without a key. |
+| A neighbour behind the same NAT wins a call's audio. | A test that is expected to fail | [Open](bugs/neighbour-wins-audio.md). Before the first packet, swapping the phone and the neighbour changes nothing that the server can see, so no rule is right in both cases without a key. |
 | A UDP phone on another's NAT port gets its calls. | Only read | Open. Until the new phone sends, the server sees the same as if the old one were there. Two phones with one Via look like phones behind one proxy. |
 | A route's prefix lacks its plus, such as `1212`. | Only read | Open. The same text is a valid route to a short number, so any refusal would refuse that too. |
 | A member's disk holds records and sound unsealed. | Nothing | Open, and not attempted. |

@@ -1,0 +1,25 @@
+//go:build open
+
+package latch
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/media/packet"
+)
+
+func TestANeighbourWhoStartsFirstGetsNoAudio(t *testing.T) {
+	b, phone := ringing(t)
+	b.connects()
+	neighbour := colleague()
+	for i := range 200 {
+		b.now += 20 * time.Millisecond
+		if b.AdmitRTP(neighbour.from, neighbour.next(), false, b.now); i >= 10 {
+			b.AdmitRTP(phone.from, phone.next(), false, b.now)
+		}
+	}
+	if b.Target(packet.IsRTP) != phone.from {
+		t.Error("BUG: the call's audio goes to the neighbour")
+	}
+}

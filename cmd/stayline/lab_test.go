@@ -73,7 +73,10 @@ func (o *operator) expect(report *judge.Report, verdict judge.Verdict) {
 func TestLabSmallScenariosPass(t *testing.T) {
 	t.Parallel()
 	const longer = "lease_ms: 160\n"
-	for name, lease := range map[string]string{"small-server-loss": "", "small-leader-loss": longer, "small-fixed-addresses": longer, "small-business": longer, "small-menus": longer} {
+	for name, lease := range map[string]string{
+		"small-server-loss": "", "small-leader-loss": longer, "small-fixed-addresses": longer, "small-business": longer, "small-menus": longer,
+		"small-contact-centre": longer, "small-site-loss": longer,
+	} {
 		t.Run(name, func(t *testing.T) {
 			o := newLabOperator(t)
 			o.saveScenario(name, "\naddresses:", "\n"+lease+"addresses:")

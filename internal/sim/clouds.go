@@ -44,7 +44,7 @@ func (in *incarnation) Yield(ip netip.Addr) bool {
 func (in *incarnation) Idle(ip netip.Addr) bool { return in.world.routes[ip] != in }
 
 // Reclaim implements holder.Network.
-func (in *incarnation) Reclaim(ip netip.Addr) {
+func (in *incarnation) Reclaim(ip netip.Addr, _ bool) {
 	in.reclaimedUntil = in.world.now + in.node.drawTime
 	in.announce(ip)
 }

@@ -49,8 +49,9 @@ type Ahead interface {
 	Yield(ip netip.Addr) bool
 	// Idle reports whether packets have stopped coming for a yielded address.
 	Idle(ip netip.Addr) bool
-	// Reclaim undoes Yield.
-	Reclaim(ip netip.Addr)
+	// Reclaim undoes Yield. If the heir's requests were refused, or while packets still come, the address needs no
+	// request to stay here, and so one that fails is no Fault.
+	Reclaim(ip netip.Addr, refused bool)
 }
 
 // Gate is the part of an incarnation's gate that addresses need.

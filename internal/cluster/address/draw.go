@@ -30,6 +30,8 @@ type draw struct {
 	arrived atomic.Bool
 	// unseen is how long after toldAt the address counts as drawn though no packet has shown it, as a time.Duration.
 	unseen atomic.Int64
+	// stayed is set if the address was reclaimed, and reports whether the network has left it here.
+	stayed atomic.Pointer[func() bool]
 }
 
 func (d *draw) told(at time.Time) { d.toldAt.CompareAndSwap(nil, &at) }
@@ -41,7 +43,13 @@ func (d *draw) toldFor(span time.Duration) bool {
 
 // drawn is false for a nil draw.
 func (d *draw) drawn() bool {
-	return d != nil && (d.arrived.Load() || d.toldFor(time.Duration(d.unseen.Load())))
+	return d != nil && (d.arrived.Load() || d.toldFor(time.Duration(d.unseen.Load())) || d.needless())
+}
+
+// needless reports whether the request has failed for an address that never left. That is like a repeat that fails.
+func (d *draw) needless() bool {
+	stayed := d.stayed.Load()
+	return stayed != nil && d.asking.failure() != nil && (*stayed)()
 }
 
 // failure is that of the last request, if more are to follow.
@@ -156,13 +164,18 @@ func (f *floating) Yield(ip netip.Addr) bool {
 	ctx, cancel := context.WithCancel(t.ctx)
 	t.endYield = cancel
 	t.heardAt.Store(new(time.Now()))
+	f.listen(ctx, t, func() bool { return true })
+	return true
+}
+
+// listen notes when packets come for a held address. If it cannot, the address is taken for idle.
+func (f *floating) listen(ctx context.Context, t *tenure, more func() bool) {
 	f.running.Go(func() {
-		_ = watchArrivals(ctx, ip, func() bool { // If it fails, the address goes when it is due.
+		_ = watchArrivals(ctx, t.ip, func() bool {
 			t.heardAt.Store(new(time.Now()))
-			return clock.Pause(ctx, lookEvery)
+			return more() && clock.Pause(ctx, lookEvery)
 		})
 	})
-	return true
 }
 
 // Idle implements Ahead.
@@ -173,12 +186,21 @@ func (f *floating) Idle(ip netip.Addr) bool {
 	return t != nil && t.endYield != nil && time.Since(*t.heardAt.Load()) >= min(f.move.Usual, idleAfter)
 }
 
-// Reclaim implements Ahead. The heir's request may yet take effect before this one, so a packet proves nothing.
-func (f *floating) Reclaim(ip netip.Addr) {
+// Reclaim implements Ahead. The heir's request may yet take effect before this one, so packets count only while this one fails.
+func (f *floating) Reclaim(ip netip.Addr, refused bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if t := f.tenures[ip]; t != nil && t.ctx.Err() == nil && t.endYield != nil {
-		t.endYield()
-		t.draw, t.endYield = f.startDraw(ip, t.epoch, true, f.move.Usual), nil
+	t := f.tenures[ip]
+	if t == nil || t.ctx.Err() != nil || t.endYield == nil {
+		return
 	}
+	t.endYield()
+	stayed := t.draw.stayed.Load() // A refusal says nothing of what an earlier heir has done.
+	if stayed == nil || t.draw.toldFor(0) || !refused {
+		stayed = new(func() bool { return refused || time.Since(*t.heardAt.Load()) < idleAfter })
+	}
+	d := f.startDraw(ip, t.epoch, true, f.move.Usual)
+	d.stayed.Store(stayed)
+	t.draw, t.endYield = d, nil
+	f.listen(d.ctx, t, func() bool { return !d.toldFor(0) })
 }

@@ -29,7 +29,7 @@ type cloud struct {
 func newCloud(t *testing.T, moveTime time.Duration) cloud {
 	c := cloud{lan: newLAN(t), requests: filepath.Join(t.TempDir(), "requests")}
 	mover, err := New(Config{
-		Addresses: config.Addresses{Mode: config.ModeHook, Interface: "near", MoveTime: moveTime, Hook: []string{"sh", "-c", `echo "$1" >>"$0"`, c.requests}},
+		Addresses: config.Addresses{Mode: config.ModeHook, Interface: "near", MoveTime: moveTime, Hook: []string{"sh", "-c", `echo "$1" >>"$0"; test ! -e "$0.denied"`, c.requests}},
 		Link:      c.link, Gate: openGate(), Log: slog.Default(),
 	})
 	nettest.Must(t, err)
@@ -94,8 +94,43 @@ func TestAYieldedAddressIsAskedForAgainWhenItIsReclaimed(t *testing.T) {
 	eventually(t, "idleness", func() bool { return c.Idle(service) })
 	eventually(t, "a packet noticed", func() bool { c.deliver(service); return !c.Idle(service) })
 	before := c.holds()
-	c.Reclaim(service)
+	c.Reclaim(service, false)
 	eventually(t, "another request", func() bool { return c.holds() > before && c.has(service.String()) })
+}
+
+// reclaimInOutage returns a cloud that has begun to refuse every request while the address was yielded.
+func reclaimInOutage(t *testing.T, refused bool) cloud {
+	c := newCloud(t, 200*time.Millisecond)
+	nettest.Must(t, c.Hold(service, 1))
+	eventually(t, "yield", func() bool { return c.Yield(service) })
+	nettest.Must(t, os.WriteFile(c.requests+".denied", nil, 0o600))
+	c.Reclaim(service, refused)
+	eventually(t, "a failed request", func() bool { return c.Unfit() != nil })
+	return c
+}
+
+func (c cloud) fallIdle() { c.tenures[service].heardAt.Store(new(time.Now().Add(-idleAfter))) }
+
+func TestAnAddressThatItsHeirCouldNotDrawStaysInServiceWithoutTheHook(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	c := reclaimInOutage(t, true)
+	c.fallIdle()
+	if err := c.Fault(service); err != nil || !c.Drawn(service) || !c.Yield(service) {
+		t.Errorf("the address is not drawn, or cannot be offered to the next heir; its fault: %v", err)
+	}
+}
+
+func TestAnAddressWhoseHeirWasLostNeedsTheHookOnlyIfNothingArrives(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	c := reclaimInOutage(t, false)
+	if c.fallIdle(); c.Fault(service) == nil {
+		t.Error("an address that may be with a lost server has no fault")
+	}
+	eventually(t, "service", func() bool { c.deliver(service); return c.Fault(service) == nil })
 }
 
 func TestAHookMayRunForLongerThanAMoveTakes(t *testing.T) {

@@ -30,7 +30,7 @@ type Network interface {
 	Abandon(ip netip.Addr)
 	Yield(ip netip.Addr) bool
 	Idle(ip netip.Addr) bool
-	Reclaim(ip netip.Addr)
+	Reclaim(ip netip.Addr, refused bool)
 }
 
 // invitation is what either of its servers knows of one.
@@ -149,7 +149,7 @@ func (v *Invitations) Check() {
 			delete(v.made, ip)
 			v.shunned[i.other] = v.Now().Add(v.addresses.Move.Usual + shunTime)
 			v.send(ip, &invitation{other: i.other}, 0)
-			v.network.Reclaim(ip)
+			v.network.Reclaim(ip, !i.failingSince.IsZero())
 		case v.Now().Sub(i.heardAt) > unlinked && v.network.Idle(ip):
 			v.handOver(ip, i)
 		default:

@@ -116,6 +116,19 @@ func TestGapDoesNotBeginInThePauseBeforeIt(t *testing.T) {
 	}
 }
 
+func TestGapEndsBeforeAPauseOnlyIfNothingAfterThatIsLostOrLate(t *testing.T) {
+	for next, want := range map[packet][2]time.Duration{{52, 8000, 8001}: {1020, 1041}, {53, 8020, 8021}: {1040, 8021}, {52, 8000, 8301}: {1320, 8301}} {
+		b := newBench(Habits{})
+		b.deliver(anchor, 2, packet{1, 20, 21})
+		b.speaker.spurtEnd.Store(&stamp{counter: 51, sent: b.start.Add(1020 * time.Millisecond)})
+		b.deliver(anchor, 2, next)
+		gap := b.events[len(b.events)-1].Gap
+		if end := gap.To.Sub(b.start); gap.Silence != want[0]*time.Millisecond || end != want[1]*time.Millisecond {
+			t.Errorf("%v: %v of silence until %v", next, gap.Silence, end)
+		}
+	}
+}
+
 func TestWrongCall(t *testing.T) {
 	b := newBench(Habits{})
 	b.deliver(anchor, 9, packet{1, 20, 21})

@@ -186,7 +186,12 @@ func (s *Stream) measure(stamp stamp, at trace.Time) {
 	steps, transit := stamp.counter-e.counter, at.Sub(stamp.sent)
 	s.counts.Lost += uint64(steps - 1)
 	if silence := time.Duration(steps)*PacketTime + transit - e.transit; silence > s.engine.threshold {
-		s.logGap(trace.Gap{To: at, Silence: silence, Lost: steps - 1})
+		to := at
+		if end := e.source.spurtEnd.Load(); end != nil && end.counter+1 == stamp.counter && PacketTime+transit-e.transit <= s.engine.threshold {
+			// The far end has paused since the last packet that was lost, and no fault in that pause has cost anything.
+			to = min(at, max(end.sent.Add(PacketTime+transit), e.at.Add(silence)))
+		}
+		s.logGap(trace.Gap{To: to, Silence: silence, Lost: steps - 1})
 	}
 	e.counter, e.at, e.transit = stamp.counter, at, transit
 }

@@ -53,7 +53,8 @@ type Stream struct {
 	otherPort uint16
 	phase     int
 	owner     Owner
-	counter   atomic.Uint32 // Of the last packet sent. Listeners on other ports read it.
+	counter   atomic.Uint32         // Of the last packet sent. Listeners on other ports read it.
+	spurtEnd  atomic.Pointer[stamp] // The packet before the last pause that is over. They read that too.
 
 	// The rest is guarded by port.mu.
 	session  Session

@@ -33,6 +33,7 @@ type voice struct {
 	paused  bool
 	until   trace.Time // The end of this talk spurt or pause.
 	spoke   bool       // In the packet time before this one.
+	last    stamp      // Of the last packet sent.
 	digit   int        // Packets of a key press still to send.
 	digitAt uint32     // Its timestamp.
 	event   byte
@@ -100,7 +101,11 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 	if s.counter.Load() == 0 && s.owner.WrapAt > now {
 		v.sequence = -uint16(s.owner.WrapAt.Sub(now) / PacketTime)
 	}
-	stamp{s.owner.Call, s.owner.End, s.counter.Add(1), now}.write(l.packet[headerBytes:])
+	if !v.spoke {
+		s.spurtEnd.Store(new(v.last))
+	}
+	v.last = stamp{s.owner.Call, s.owner.End, s.counter.Add(1), now}
+	v.last.write(l.packet[headerBytes:])
 	s.counts.Sent++
 	s.send(l, l.packet, 0, !v.spoke, v.timestamp, now)
 	v.spoke = true

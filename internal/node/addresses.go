@@ -156,6 +156,6 @@ func (d drawingAhead) Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress {
 	if d.gate.Keep(ip) != nil { // An old loan would stop the announcements.
 		return cluster.Failing
 	}
-	d.relay.Expect(ip)
+	d.relay.ExpectAhead(ip)
 	return d.Ahead.Draw(ip, epoch)
 }

@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/media/engine/sockets"
 )
 
 // tenure is this relay's time with an address.
@@ -66,6 +67,19 @@ func (r *Relay) Expect(ip netip.Addr) {
 	r.tenures[ip] = tenure{since: r.now()}
 	r.publishRoutes()
 	r.crew.brace()
+}
+
+// ExpectAhead is Expect for an address that the network will deliver here before its hand-over is written. An engine that
+// is deaf to an address which the machine lacks then has the time to listen for it in another way.
+func (r *Relay) ExpectAhead(ip netip.Addr) {
+	r.Expect(ip)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	deaf, is := r.engine.(*sockets.Engine)
+	if t, known := r.tenures[ip]; is && known && !t.held && !r.closed {
+		// Without the privilege no arrival is seen either, and so the hand-over goes first.
+		_ = deaf.Overhear(ip, r.config.Media.FirstPort, r.config.Media.LastPort)
+	}
 }
 
 // Hold implements media.Relay.

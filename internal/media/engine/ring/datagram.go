@@ -28,9 +28,9 @@ const (
 	timeToLive   = 64
 )
 
-// parse reads a whole UDP datagram from a source that the kernel would accept too. Audio has no use for
+// Parse reads a whole UDP datagram from a source that the kernel would accept too. Audio has no use for
 // IP options or fragments.
-func parse(b []byte) (p engine.Packet, ok bool) {
+func Parse(b []byte) (p engine.Packet, ok bool) {
 	if isIPv6(b) {
 		return parse6(b)
 	}
@@ -51,7 +51,7 @@ func parse(b []byte) (p engine.Packet, ok bool) {
 	}, true
 }
 
-// intact checks both checksums of a datagram that parse has passed.
+// intact checks both checksums of a datagram that Parse has passed.
 func intact(b []byte) bool {
 	if isIPv6(b) {
 		return udpChecksum(b) == 0

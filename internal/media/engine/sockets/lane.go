@@ -39,14 +39,14 @@ func newLane(sockets *engine.Table[socket]) (*lane, error) {
 }
 
 // watch keeps the number of the socket's address, and its port, in the event's 64 bits of user data. It needs the engine's lock.
-func (l *lane) watch(fd int, local netip.AddrPort) error {
+func (l *lane) watch(fd int, local netip.AddrPort, events uint32) error {
 	known := *cmp.Or(l.addresses.Load(), new([]netip.Addr))
 	number := slices.Index(known, local.Addr())
 	if number < 0 {
 		number = len(known)
 		l.addresses.Store(new(append(known, local.Addr())))
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(number), Pad: int32(local.Port())}
+	event := unix.EpollEvent{Events: events, Fd: int32(number), Pad: int32(local.Port())}
 	return unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, fd, &event)
 }
 
@@ -64,13 +64,22 @@ func (l *lane) Receive() (packets []engine.Packet, drained bool) {
 	used := 0
 	for ; len(l.ready) > 0 && used+perSocket <= engine.BatchSize; l.ready = l.ready[1:] {
 		s := l.ready[0]
-		for count := l.read(s, used); count > 0; count, used = count-1, used+1 {
-			if data, from := l.inbox.Datagram(used); data != nil {
-				packets = append(packets, engine.Packet{Local: s.local, Remote: from, Data: data})
+		count := l.read(s, used)
+		drained = drained && (s.overhearing == nil || count < perSocket)
+		for ; count > 0; count, used = count-1, used+1 {
+			if p, ok := s.packet(l.inbox.Datagram(used)); ok {
+				packets = append(packets, p)
 			}
 		}
 	}
 	return packets, drained && len(l.ready) == 0
+}
+
+func (s *socket) packet(data []byte, from netip.AddrPort) (engine.Packet, bool) {
+	if s.overhearing != nil {
+		return s.overhearing.unwrap(data)
+	}
+	return engine.Packet{Local: s.local, Remote: from, Data: data}, data != nil
 }
 
 // poll finds sockets to read, and reports whether those are all.
@@ -95,7 +104,7 @@ func (l *lane) read(s *socket, slot int) int {
 	count := l.inbox.Read(s.fd, slot, perSocket)
 	// A flood costs its own port's audio, and a bounded share of the lane's time. The newest are kept.
 	for range perSocket {
-		if count < perSocket {
+		if count < perSocket || s.overhearing != nil {
 			break
 		}
 		more := l.inbox.Read(s.fd, slot, perSocket)

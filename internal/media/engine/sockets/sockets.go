@@ -33,7 +33,8 @@ type Engine struct {
 
 // socket is locked around each system call, so that no call uses a descriptor that was closed and reused.
 type socket struct {
-	local netip.AddrPort
+	local       netip.AddrPort
+	overhearing *overhearing // Nil for that of a port.
 
 	mu sync.RWMutex
 	fd int // -1 once closed.
@@ -76,10 +77,13 @@ func New(lanes int, mark func(fd uintptr) error) (*Engine, error) {
 }
 
 // Hold implements engine.Engine. There is nothing to prepare, since sockets bind freely.
-func (*Engine) Hold(netip.Addr) error { return nil }
+func (e *Engine) Hold(ip netip.Addr) error {
+	e.stopOverhearing(ip)
+	return nil
+}
 
 // Forget implements engine.Engine.
-func (*Engine) Forget(netip.Addr) {}
+func (e *Engine) Forget(ip netip.Addr) { e.stopOverhearing(ip) }
 
 // Open implements engine.Engine. The RTCP port follows in the background, which halves the wait for audio.
 func (e *Engine) Open(anchor netip.AddrPort) error {
@@ -164,7 +168,7 @@ func (e *Engine) open(local netip.AddrPort) error {
 	e.sockets.Set(local, s) // Before its first event, which comes only once.
 	e.count++
 	if err = engine.Bind(fd, local); err == nil {
-		err = e.lanes[int(local.Port()/2)%len(e.lanes)].watch(fd, local)
+		err = e.lanes[int(local.Port()/2)%len(e.lanes)].watch(fd, local, unix.EPOLLIN|unix.EPOLLET)
 	}
 	if err != nil {
 		e.shut(s)
@@ -189,7 +193,11 @@ func (e *Engine) shut(s *socket) {
 	e.count--
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	unix.Close(s.fd)
+	if s.overhearing != nil {
+		go unix.Close(s.fd) // That of a packet socket waits for an RCU grace period.
+	} else {
+		unix.Close(s.fd)
+	}
 	s.fd = -1
 }
 

@@ -77,7 +77,7 @@ func (s *supervised) hangUp() { s.agent.talk.anyEnd().HangUp(trace.HungUp) }
 
 func (s *supervisor) changed(*end) {
 	started := s.started
-	if s.start(0, s.heard); s.started && !started {
+	if s.start(s.Stream.SetupTime(), s.heard); s.started && !started {
 		s.after(seatTime, func() {
 			s.Stream.Expect(agentMark|customerMark, 0)
 			s.changeSoon("5", cue.Whispering, "whisper")

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// an ACK, so the peer has as long to send again what is missing as it has for the rest of any message.
 	gapCheckEvery = messageTimeout / 2
 	gapChecks     = 4
+	// A killed process keeps its sockets for a moment, which matters to an heir on the same machine. All of an address's
+	// connections together wait for that dyingPauses times, since a frozen one keeps them.
+	dyingPause, dyingPauses = 5 * time.Millisecond, 50
 )
 
 // arrival is a connection of the address's last holder, on its way to being served here.
@@ -58,14 +62,21 @@ func (a *arrival) restore(t *Transport) (*net.TCPConn, error) {
 			return t.control(network, address, raw)
 		}
 	}
-	a.TCP = a.TCP.After(time.Since(a.since))
-	return tcprepair.Restore(t.ctx, dialer, a.TCP)
+	state := a.TCP.After(time.Since(a.since))
+	conn, err := tcprepair.Restore(t.ctx, dialer, state)
+	if err == nil {
+		a.TCP = state
+	}
+	return conn, err
 }
 
 // resume is the second step, in the arrival's turn. It serves the stream, or says why it cannot.
 func (a *arrival) resume(c *stream) connection.Obstacle {
 	t := c.site.t
 	conn, err := a.restore(t)
+	for paused := &c.site.arrivals.paused; errors.Is(err, syscall.EADDRNOTAVAIL) && *paused < dyingPauses && clock.Pause(c.site.ctx, dyingPause); *paused++ {
+		conn, err = a.restore(t)
+	}
 	if err != nil {
 		t.cfg.Log.Debug("cannot restore a connection", "remote", c.flow.Remote, "error", err)
 		return noSocket

@@ -27,6 +27,8 @@ type arrivals struct {
 	settled chan struct{}
 	// decided is closed when no more marks will come.
 	decided chan struct{}
+	// paused counts the waits for a dying process's sockets. Only run uses it.
+	paused int
 
 	mu sync.Mutex
 	// awaited has a stream for each flow that was sent something while marks may still come, with whom to dial if

@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/media/engine/ring"
 	"stayline/internal/media/engine/sockets"
 )
 
@@ -78,7 +79,7 @@ func (r *Relay) ExpectAhead(ip netip.Addr) {
 	deaf, is := r.engine.(*sockets.Engine)
 	if t, known := r.tenures[ip]; is && known && !t.held && !r.closed {
 		// Without the privilege no arrival is seen either, and so the hand-over goes first.
-		_ = deaf.Overhear(ip, r.config.Media.FirstPort, r.config.Media.LastPort)
+		_ = deaf.Overhear(ip, ring.AudioIn(r.config.Media.FirstPort, r.config.Media.LastPort))
 	}
 }
 

@@ -28,9 +28,9 @@ const (
 	timeToLive   = 64
 )
 
-// Parse reads a whole UDP datagram from a source that the kernel would accept too. Audio has no use for
+// parse reads a whole UDP datagram from a source that the kernel would accept too. Audio has no use for
 // IP options or fragments.
-func Parse(b []byte) (p engine.Packet, ok bool) {
+func parse(b []byte) (p engine.Packet, ok bool) {
 	if isIPv6(b) {
 		return parse6(b)
 	}
@@ -51,7 +51,15 @@ func Parse(b []byte) (p engine.Packet, ok bool) {
 	}, true
 }
 
-// intact checks both checksums of a datagram that Parse has passed.
+// AudioIn returns a reader of IP packets that passes those for a range of UDP ports. It checks no checksum.
+func AudioIn(firstPort, lastPort uint16) func([]byte) (engine.Packet, bool) {
+	return func(b []byte) (engine.Packet, bool) {
+		p, ok := parse(b)
+		return p, ok && firstPort <= p.Local.Port() && p.Local.Port() <= lastPort
+	}
+}
+
+// intact checks both checksums of a datagram that parse has passed.
 func intact(b []byte) bool {
 	if isIPv6(b) {
 		return udpChecksum(b) == 0

@@ -62,11 +62,11 @@ func FuzzDatagramOverIPv6(f *testing.F) {
 		b := make([]byte, headers6Size+len(data))
 		build(b, &engine.Packet{Local: phone6, Remote: anchor6, Data: data})
 		finish(b)
-		if got, ok := Parse(b); !ok || !intact(b) || got.Local != anchor6 || got.Remote != phone6 || !bytes.Equal(got.Data, data) {
+		if got, ok := parse(b); !ok || !intact(b) || got.Local != anchor6 || got.Remote != phone6 || !bytes.Equal(got.Data, data) {
 			t.Fatalf("%x was read as %v", b, got)
 		}
 		b[8+int(flip)%(len(b)-8)] ^= 0x10
-		if _, ok := Parse(b); ok && intact(b) {
+		if _, ok := parse(b); ok && intact(b) {
 			t.Errorf("accepted the damaged %x", b)
 		}
 	})

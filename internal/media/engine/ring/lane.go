@@ -107,7 +107,7 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 			continue
 		}
 		datagram := frame[min(int(s.Net-s.Mac), len(frame)):]
-		p, ok := Parse(datagram)
+		p, ok := parse(datagram)
 		if !ok || !l.engine.serves(p.Local) {
 			continue
 		}

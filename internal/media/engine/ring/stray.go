@@ -56,7 +56,7 @@ func (s *strays) Receive() ([]engine.Packet, bool) {
 	packets, count := s.packets[:0], s.inbox.Read(s.fd, 0, engine.BatchSize)
 	for slot := range count {
 		datagram, _ := s.inbox.Datagram(slot)
-		switch p, ok := Parse(datagram); {
+		switch p, ok := parse(datagram); {
 		case !ok || !s.engine.serves(p.Local):
 		case intact(datagram) || unfinished(datagram):
 			packets = append(packets, p)

@@ -8,21 +8,20 @@ import (
 
 	"stayline/internal/base/rawconn"
 	"stayline/internal/media/engine"
-	"stayline/internal/media/engine/ring"
 )
 
 // overhearing is the part of a socket that takes whole IP packets for every audio port of an address. It is kept under port 0.
 type overhearing struct {
-	firstPort, lastPort uint16
-	lastSum             uint32 // Of the packet before.
+	audio   func(datagram []byte) (engine.Packet, bool)
+	lastSum uint32 // Of the packet before.
 }
 
 // Overhear takes in the audio of an address that is on no interface and has no sockets, until the next Hold or Forget.
-// It needs CAP_NET_RAW.
-func (e *Engine) Overhear(ip netip.Addr, firstPort, lastPort uint16) error {
+// It needs CAP_NET_RAW. The function finds the audio in an IP packet.
+func (e *Engine) Overhear(ip netip.Addr, audio func(datagram []byte) (engine.Packet, bool)) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	s := &socket{local: netip.AddrPortFrom(ip, 0), overhearing: &overhearing{firstPort: firstPort, lastPort: lastPort}}
+	s := &socket{local: netip.AddrPortFrom(ip, 0), overhearing: &overhearing{audio: audio}}
 	if e.sockets.Get(s.local) != nil {
 		return nil
 	}
@@ -59,6 +58,6 @@ func (e *Engine) stopOverhearing(ip netip.Addr) {
 func (o *overhearing) unwrap(datagram []byte) (engine.Packet, bool) {
 	before := o.lastSum
 	o.lastSum = crc32.ChecksumIEEE(datagram)
-	p, ok := ring.Parse(datagram)
-	return p, ok && o.lastSum != before && o.firstPort <= p.Local.Port() && p.Local.Port() <= o.lastPort
+	p, ok := o.audio(datagram)
+	return p, ok && o.lastSum != before
 }

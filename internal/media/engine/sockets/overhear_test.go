@@ -9,6 +9,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"stayline/internal/base/nettest"
+	"stayline/internal/media/engine/ring"
 )
 
 func TestAudioOfAnAddressThatTheMachineLacksIsOverheardUntilItIsHeld(t *testing.T) {
@@ -25,7 +26,7 @@ func TestAudioOfAnAddressThatTheMachineLacksIsOverheardUntilItIsHeld(t *testing.
 	e, err := New(1, func(uintptr) error { return nil })
 	nettest.Must(t, err)
 	defer e.Close()
-	nettest.Must(t, e.Overhear(anchor.Addr(), 10000, 29999))
+	nettest.Must(t, e.Overhear(anchor.Addr(), ring.AudioIn(10000, 29999)))
 	phone, err := net.ListenUDP("udp4", nil)
 	nettest.Must(t, err)
 	defer phone.Close()

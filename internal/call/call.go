@@ -89,8 +89,9 @@ type call struct {
 	// orphaned is the time between the loss of the last owner and this one's first step.
 	orphaned Outage
 	// referredAt is the arrival of a REFER that the last step accepted.
-	referredAt time.Time
-	unmade     *unmade
+	referredAt  time.Time
+	unmade      *unmade
+	unpublished unpublished
 	// unsent are the messages of a revoked step that still hold.
 	unsent []Message
 }
@@ -120,6 +121,7 @@ func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, 
 
 func (c *call) Deadline() time.Time {
 	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Yielding.deadline(), c.alarmsDeadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline(), c.Verifying.deadline())
+	next = txn.Earliest(next, c.unpublished.since)
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)

@@ -197,3 +197,35 @@ func TestNoTransferIsMadeOnceItsPhoneMayHaveGivenItUp(t *testing.T) {
 		})
 	}
 }
+
+func TestACallerStillKnowsTheFarEndAfterItsParkingOrMenu(t *testing.T) {
+	for _, to := range []string{"750", "760"} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				withMenus(f)
+				withNeighbour(f)
+				f.Tenants[1].Parking = &directory.Parking{Extension: "750", Slots: []string{"751"}}
+				f.Tenants[1].Menus = []directory.Menu{{Extension: "760", Greeting: "main", Keys: map[string]directory.Destination{"1": "700"}}}
+			})
+			next, colleague := w.phoneOf("next", "700"), w.phone("102")
+			a, b := w.connect(w.phone("101"), "+13125550700", next)
+			b.Transfer(to)
+			w.clears(b)
+			if w.wait(time.Second); to == "750" {
+				b = w.retrieve(a, next, "751")
+			} else {
+				w.press(a, "1")
+				b = w.rings(next)
+				b.Answer()
+				w.talks(a, b)
+			}
+			out := w.carrier("first")
+			b.Transfer(outside)
+			c := w.rings(out)
+			c.Answer()
+			w.talks(a, c)
+			a.Transfer("102")
+			expect(w, "the caller after "+to, w.rings(colleague).Invite.From().Address.User, "+13125550700")
+		})
+	}
+}

@@ -230,7 +230,7 @@ func (d *dialler) prepareInvites(s *step) {
 		if l.State != leg.Preparing || unready(l) || d.signatures[l.ID].awaited() || s.Verifying.holdsUp(s, l) {
 			continue
 		}
-		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops, Widened: d.Widened}
+		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops, Widened: d.Widened, Narrow: s.offering() && waiting.Deaf()}
 		if d.branchOf(l).Target.Emergency {
 			out.Location = d.Location.at(l, "").Document
 		}

@@ -2,6 +2,7 @@ package call
 
 import (
 	"slices"
+	"time"
 
 	"stayline/internal/call/leg"
 	"stayline/internal/events"
@@ -151,14 +152,27 @@ func (s *step) addAgentsFacts(now *facts, tenant string, l *leg.Leg) {
 	}
 }
 
+// unpublished is what was so after a step that could be taken back while it was saved. The next step tells of it.
+type unpublished struct {
+	facts facts
+	since time.Time
+}
+
 // publish has the step's save add its events to their logs.
 func (s *step) publish() {
+	last := s.unpublished
+	s.unpublished = unpublished{}
 	if len(s.View.Followed) == 0 || !s.Admitted && s.Saving() != leg.SaveFirst {
 		return
 	}
 	var txns []notes.Txn
-	now := s.facts()
-	if !s.Ended || !s.Admitted { // A call that is refused at once begins and ends in one save.
+	if !last.since.IsZero() {
+		s.tellOf(&txns, last.facts)
+	}
+	switch now := s.facts(); {
+	case s.unmade != nil && !s.Ended && !slices.Equal(now, s.Published):
+		s.unpublished = unpublished{now, s.Now}
+	case !s.Ended || !s.Admitted: // A call that is refused at once begins and ends in one save.
 		s.tellOf(&txns, now)
 	}
 	if s.Ended {
@@ -209,8 +223,8 @@ func (s *step) addEvent(txns *[]notes.Txn, f fact, what events.Type, cause strin
 		Party: f.Party, Queue: f.Queue, Cause: cause, WrapUpMS: f.WrapUpMS,
 	}
 	var txn notes.Txn
-	if f.Is == recorded { // The ledger may refuse the draft in this very write.
-		txn.If = s.Recorders.of(f.Tenant).Draft.Update().If
+	if r := s.Recorders.of(f.Tenant); f.Is == recorded && r != nil && r.Draft != nil { // The ledger may refuse the draft in this very write.
+		txn.If = r.Draft.Update().If
 	}
 	for _, log := range s.logsOf(f.Tenant) {
 		txn.Put = append(txn.Put, event.In(log))

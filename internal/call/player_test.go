@@ -181,13 +181,17 @@ func (b *books) commit(id ident.CallID, txn *notes.Txn) {
 	}
 }
 
+// anyTurn is every ticket's. Their times set them in order.
+var anyTurn = strings.Repeat("0", notes.TurnLength)
+
 // hold is for a transaction whose conditions are met.
 func (b *books) hold(id ident.CallID, txn *notes.Txn) {
 	maps.DeleteFunc(b.notes, func(key string, value []byte) bool {
 		name, holder := notes.Note{Key: key, Value: value}.Holder()
-		return holder == id && slices.Contains(txn.Release, name)
+		return holder == id && (slices.Contains(txn.Release, name) || slices.Contains(txn.Release, strings.Replace(name, anyTurn, notes.Turn, 1)))
 	})
 	for _, name := range txn.Hold {
+		name = strings.Replace(name, notes.Turn, anyTurn, 1)
 		if b.notes[notes.HoldKey(name)] == nil {
 			b.notes[notes.HoldKey(name)], b.last[id] = []byte(id), call.Committed{Number: txn.Number, Result: notes.Result{Done: true, Held: name}}
 			return

@@ -84,6 +84,13 @@ func (p *scripted) offer(s *step, v *script.Verb) {
 	s.startHunt(s.leg(p.For), agents, p.Hops, p.Diversions)
 }
 
+// widenCaller asks a caller once for a common codec, when an agent has none of its own.
+func (s *step) widenCaller(why routing.Failure) {
+	if l := s.leg(s.Script.For); s.offering() && why == routing.Incompatible && l.Deaf() && l.Session.Trial.Codecs == nil {
+		l.Session.Try(leg.PlayerOffer, s.Now, s.Now.Add(JoinTime))
+	}
+}
+
 // withdrawOffer is for a caller who is about to be replaced by a transferee.
 func (s *step) withdrawOffer() {
 	if s.offering() {
@@ -121,6 +128,9 @@ func (s *step) noteAgent(agent string, l *leg.Leg) {
 // leaveQueue is for a script that ends. An agent may have been kept for its caller.
 func (p *scripted) leaveQueue(s *step) {
 	p.leaveCallback(s)
+	if l := s.leg(p.For); l != nil && p.Program.Caller != nil && s.Transfer == nil {
+		l.Session.EndTrial()
+	}
 	if visit, joined := p.Program.Caller.Visit(p.Target.Tenant, s.Now); joined {
 		s.Record.Queues = append(s.Record.Queues, visit)
 		s.dispatch(notes.TenantOf(s.Directory, p.Target.Tenant), "")

@@ -191,13 +191,14 @@ func (p *scripted) onward(dir directory.Directory, to directory.Destination) rou
 
 // failScript gives the script the outcome of a hunt or a pickup that has found nobody.
 func (s *step) failScript(why routing.Failure) {
+	s.widenCaller(why)
 	s.Script.Fail(why)
 	s.settleScript()
 }
 
 func (p *scripted) reported(s *step, l *leg.Leg, r *media.Report) {
 	if p.has(l) {
-		p.Report(r, s.Now)
+		p.Report(r, s.View.Addresses[r.Anchor.Addr()].Planned, s.Now)
 	}
 }
 

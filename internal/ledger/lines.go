@@ -85,7 +85,8 @@ type Survey struct {
 	// Phones and Numbers are the agents. A phone is free only while it is registered.
 	Phones, Numbers []string
 	Now             int64 // In Unix milliseconds.
-	// Depth bounds the tickets of each line, of which it gets at most one more than there are free agents.
+	// Depth bounds the tickets of each line. A line ends sooner, with one caller more than the free agents could take or
+	// have refused. Call-backs do not count towards that, since they may be the agents' own.
 	Depth int
 	// All lists the agents that are not free too.
 	All bool
@@ -159,8 +160,12 @@ func (q *Survey) answer(s *State) (found Surveyed) {
 			q.look(s, Agent{Name: agent, Busy: busy}, i < len(q.Phones), &found)
 		}
 	}
+	refused := 0
+	for _, a := range found.Agents {
+		refused += len(a.Rest.Refused())
+	}
 	s.skim(q.Tenant.Lines(), func(_ notes.Tenant, queue string) string {
-		found.Lines = append(found.Lines, s.front(q.Tenant, queue, min(q.Depth, len(found.Agents)+1), q.Now))
+		found.Lines = append(found.Lines, q.front(s, queue, len(found.Agents)+refused+1))
 		return q.Tenant.Line(queue)
 	})
 	return found
@@ -178,20 +183,22 @@ func (q *Survey) look(s *State, a Agent, phone bool, found *Surveyed) {
 	}
 }
 
-func (s *State) front(t notes.Tenant, queue string, depth int, now int64) Line {
-	line, prefix := Line{Queue: queue}, notes.HoldKey(t.Line(queue))
-	putOff := func(name string) bool { return notes.ReadRest(s.note(notes.PutOffKey(name))).Until > now }
-	allPutOff := putOff(t.Line(queue))
+func (q *Survey) front(s *State, queue string, callers int) Line {
+	line, prefix := Line{Queue: queue}, notes.HoldKey(q.Tenant.Line(queue))
+	putOff := func(name string) bool { return notes.ReadRest(s.note(notes.PutOffKey(name))).Until > q.Now }
+	allPutOff := putOff(q.Tenant.Line(queue))
 	s.notes.Ascend(prefix, func(key string, value []byte) bool {
-		note := notes.Note{Key: key, Value: value}
+		note, isRequest := notes.Note{Key: key, Value: value}, bytes.HasPrefix(value, []byte(notes.RequestMark))
 		switch ticket, _ := note.Holder(); {
 		case !strings.HasPrefix(key, prefix):
 			return false
-		case bytes.HasPrefix(value, []byte(notes.RequestMark)) && (allPutOff || putOff(ticket)):
-		case len(line.Next) == depth:
+		case isRequest && (allPutOff || putOff(ticket)):
+		case len(line.Next) == q.Depth, callers == 0:
 			line.More = true
 		case s.note(notes.HoldKey(notes.Offering(ticket))) == nil:
-			line.Next = append(line.Next, note)
+			if line.Next = append(line.Next, note); !isRequest {
+				callers--
+			}
 		}
 		return !line.More
 	})

@@ -14,6 +14,8 @@ type Codecs struct {
 	Keypad [3]uint8 `cbor:"3,keyasint,omitzero"`
 	// KeypadKHz has the clock of each of those that does not have Play's.
 	KeypadKHz [3]uint8 `cbor:"4,keyasint,omitzero" level:"3"`
+	// G711 is Play's payload type, for an end that has no other codec than G.711 under a dynamic one.
+	G711 uint8 `cbor:"5,keyasint,omitempty" level:"3"`
 }
 
 // Codec is one that the cluster can play and record.
@@ -51,9 +53,13 @@ func (c *Codecs) Add(payloadType uint8, format string) {
 		codec = PCMA
 	case name == "opus" && c.Opus == 0:
 		codec, c.Opus = Opus, payloadType
+	case name == "pcmu" && c.Play == NoCodec:
+		c.Play, c.G711 = PCMU, payloadType
+	case name == "pcma" && c.Play == NoCodec:
+		c.Play, c.G711 = PCMA, payloadType
 	}
-	if c.Play == NoCodec {
-		c.Play = codec
+	if c.Play == NoCodec || c.G711 != 0 && codec != NoCodec {
+		c.Play, c.G711 = codec, 0
 	}
 }
 
@@ -85,6 +91,8 @@ func (c *Codecs) Of(payloadType uint8) Codec {
 		return PCMA
 	case c.Opus:
 		return Opus
+	case c.G711:
+		return c.Play
 	}
 	return NoCodec
 }

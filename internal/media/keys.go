@@ -25,13 +25,42 @@ type Press struct {
 	Timestamp uint32 `cbor:"3,keyasint,omitempty"`
 	// Fresh says that the listener has heard it follow another, so it is no part of an earlier press, whatever its timestamp.
 	Fresh bool `cbor:"4,keyasint,omitempty" level:"3"`
+	// Marked and Midway are for a listener's first, unless that is Fresh. They say whether it heard a press's start, or a copy of that.
+	Marked bool `cbor:"5,keyasint,omitempty" level:"3"`
+	Midway bool `cbor:"6,keyasint,omitempty" level:"3"`
+}
+
+const (
+	segment, mostSegments = 0xffff, 32 // That many are also a whole number of packets.
+	// segmentSlack is 80 ms at 48 kHz. Chromium begins the next segment with the first update that is past a segment's end.
+	segmentSlack = 3840
+)
+
+// mayContinue is Continues for an end whose segments are a little too long.
+func (p Press) mayContinue(earlier Press) bool {
+	after := p.Timestamp - earlier.Timestamp
+	return after/segment < mostSegments && after%segment <= after/segment*segmentSlack
 }
 
 // Continues reports whether it is the earlier press, or a later segment of that (RFC 4733 §2.5.1.3).
 func (p Press) Continues(earlier Press) bool {
-	const segment, mostSegments = 0xffff, 32 // That many are also a whole number of packets.
 	after := p.Timestamp - earlier.Timestamp
 	return p.Key == earlier.Key && p.SSRC == earlier.SSRC && after%segment == 0 && after/segment < mostSegments
+}
+
+// after reports whether it is another press than the last one taken, and whether that is in doubt.
+func (p Press) after(last Press) (counts, doubtful bool) {
+	switch {
+	case p.Key == Gap:
+		return false, true
+	case p.Fresh || p.Key != last.Key:
+		return true, false
+	case p.Continues(last):
+		return false, false
+	case !p.Midway:
+		return true, false
+	}
+	return p.SSRC != last.SSRC || !p.mayContinue(last), true // Some ends give each packet a timestamp of its own.
 }
 
 // Keyed has the presses that the Spec's Keys do not acknowledge.
@@ -42,6 +71,11 @@ type Keyed struct {
 	// First is the number of the Listener's presses before these.
 	First   uint32  `cbor:"3,keyasint,omitempty"`
 	Presses []Press `cbor:"4,keyasint,omitempty"`
+	// Began is the first packet of a Listener that had a forerunner, and Opening the number of its Gaps for the time before that.
+	Began   *Seam  `cbor:"5,keyasint,omitempty" level:"3"`
+	Opening uint32 `cbor:"6,keyasint,omitempty" level:"3"`
+	// Ended is its newest packet, once its address has been given away.
+	Ended *Seam `cbor:"7,keyasint,omitempty" level:"3"`
 }
 
 // Take returns the digits and Gaps that are new in a report of the end's present anchor, and acknowledges them.
@@ -67,9 +101,12 @@ func (k *Keys) Take(report *Keyed) string {
 		k.Count = report.First
 	}
 	for _, press := range report.Presses[min(int(k.Count-report.First), len(report.Presses)):] {
-		if k.Count++; press.Key == Gap {
+		k.Count++
+		counts, doubtful := press.after(k.Last)
+		if doubtful {
 			add(Gap)
-		} else if press.Fresh || !press.Continues(k.Last) {
+		}
+		if counts {
 			add(press.Key)
 			k.Last = Press{Key: press.Key, SSRC: press.SSRC, Timestamp: press.Timestamp}
 		}

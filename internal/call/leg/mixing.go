@@ -61,7 +61,11 @@ func (l *Leg) Sees(other *Leg) Far {
 
 // widen adds to the codecs of a first INVITE those to which a mixer can convert them.
 func (o *Outgoing) widen(s Side, codecs sdp.Codecs) sdp.Codecs {
-	if o.Widened || !codecs.Has(sdp.PCMU) && !codecs.Has(sdp.PCMA) {
+	byNumber := s.isBrowser() && s.View.Level >= level.Three // Chromium knows G.711 only by its static numbers.
+	has := func(g711 sdp.Codec) bool {
+		return slices.ContainsFunc(codecs, func(c sdp.Codec) bool { return c.Is(g711) && (!byNumber || c.Type == g711.Type) })
+	}
+	if o.Widened || !has(sdp.PCMU) && !has(sdp.PCMA) {
 		return s.widest(s.View, codecs)
 	}
 	return codecs

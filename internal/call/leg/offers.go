@@ -9,6 +9,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
@@ -23,7 +24,7 @@ const crossPatience = 2 * time.Second
 type offers struct{ Side }
 
 func (s offers) site() session.Site {
-	return session.Site{RTP: s.Advertised(s.Audio.Anchor), Rand: s.Rand}
+	return session.Site{RTP: s.Advertised(s.Audio.Anchor), Rand: s.Rand, DeclinesVideo: s.View.Level < level.Three}
 }
 
 // firstFrame returns the frame of our first offer to the end.
@@ -82,8 +83,11 @@ func (s offers) answerTo(offer sdp.Description) (sdp.Description, bool) {
 }
 
 // takeAhead answers an offer that fits none of the peer's codecs in use, with those of the given ones that it has.
-// The peer then has to follow.
+// The peer then has to follow. Its own offer of T.38 is no answer, since that may have a higher version or rate.
 func (s offers) takeAhead(offer sdp.Description, codecs sdp.Codecs) bool {
+	if far := s.far(); far.waits() && offer.Codecs.OtherFax(far.Offered) {
+		return false
+	}
 	answer, ok := s.Session.Answer(s.site(), offer, session.Peer{Codecs: codecs, Ptime: s.far().Session.Remote.Ptime})
 	if ok {
 		s.agree(offer, answer)

@@ -39,6 +39,8 @@ const (
 type Outgoing struct {
 	// Recordable has Prepare put first the codecs that can be recorded.
 	Recordable bool `cbor:"-"`
+	// Narrow has it offer only what the waiting end is known to have, since that can wait for another callee.
+	Narrow bool `cbor:"-"`
 
 	txn.Client `cbor:"1,keyasint"`
 	// Offer is absent if the caller made none; the end's 200 then has one.
@@ -107,7 +109,7 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	s.Note(LegsChanged)
 	o.URI, o.Phase, o.SentBy, o.Method, o.Seq = s.Target, Prepared, s.Advertised(s.Path.Flow.Local), sipgo.INVITE, s.Next()
 	codecs := waiting.Session.Remote.Codecs
-	if waiting.State == Up {
+	if waiting.State == Up && !o.Narrow {
 		// The waiting end can be offered another codec, if the new one has none of those in use.
 		codecs = waiting.Session.Wants().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
 		if len(codecs.Keypad()) > 0 { // Keys must have the rate of the speech (RFC 4733 §2.1).

@@ -31,6 +31,8 @@ const (
 	// A call-back that could not be made is put off for retryAfter, or for one part in retryShare of its wait if that is longer.
 	retryAfter = 10 * time.Second
 	retryShare = 4
+	// lookAgain is how often a call-back asks whether its caller is still on the line.
+	lookAgain = 500 * time.Millisecond
 )
 
 // ReadRequest reads a ticket's note, unless a call holds that.
@@ -62,9 +64,16 @@ func (r Request) Party(dir directory.Directory, tenant string) routing.Party {
 	return routing.Party{Tenant: tenant, Number: r.Number, Name: r.Name}
 }
 
-func (r Request) replace(t Ticket) notes.Txn {
+// promising names the hold that a caller's own call has from its Request until it is over.
+func promising(t Ticket) string { return "promising/" + string(t) }
+
+func (r Request) replace(t Ticket, at level.Level) notes.Txn {
 	note := notes.Note{Key: notes.HoldKey(string(t)), Value: append([]byte(notes.RequestMark), codec.Encode(r)...)}
-	return notes.Txn{Release: []string{string(t)}, Put: []notes.Note{note}}
+	txn := notes.Txn{Release: []string{string(t)}, Put: []notes.Note{note}}
+	if at >= level.Three {
+		txn.Hold = []string{promising(t)}
+	}
+	return txn
 }
 
 // Drop takes a Request out of its line, so that it counts as abandoned.
@@ -88,11 +97,19 @@ type Callback struct {
 
 // Next implements script.Program.
 func (c *Callback) Next(w script.World, last script.Outcome) []script.Verb {
+	stillOnLine := script.Ask(script.Question{Notes: new(notes.Named(notes.HoldKey(promising(c.Hint.Ticket))))})
 	switch {
 	case c.Taken && last.Of == script.Starts:
 		answer := script.Answer()
 		answer.Lenient = true
-		return []script.Verb{answer, script.Play(spoken.CallingBack), script.Dial(directory.Destination(c.Request.Number), "")}
+		if w.View.Level < level.Three { // An heir would not know what follows the question.
+			return append([]script.Verb{answer}, c.dial()...)
+		}
+		return []script.Verb{answer, stillOnLine}
+	case last.Of == script.Asks && len(last.Page.Notes) > 0:
+		return []script.Verb{script.Wait(lookAgain), stillOnLine}
+	case last.Of == script.Asks:
+		return c.dial()
 	case c.Owed:
 		return []script.Verb{script.Play(spoken.Failure), script.HangUp(last.Failure)}
 	case c.Taken:
@@ -106,9 +123,13 @@ func (c *Callback) Next(w script.World, last script.Outcome) []script.Verb {
 		q, _ := w.Directory.Queue(w.Tenant, extension)
 		return []script.Verb{c.Hint.offer(q.Ring())}
 	case last.Of == script.Offers:
-		return []script.Verb{c.Hint.miss(w.Now), script.HangUp(last.Failure)}
+		return []script.Verb{c.Hint.miss(w, last.Failure), script.HangUp(last.Failure)}
 	}
 	return []script.Verb{script.HangUp(routing.Busy)}
+}
+
+func (c *Callback) dial() []script.Verb {
+	return []script.Verb{script.Play(spoken.CallingBack), script.Dial(directory.Destination(c.Request.Number), "")}
 }
 
 // Complete implements script.Program.

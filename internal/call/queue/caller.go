@@ -93,7 +93,7 @@ func (c *Caller) Next(w script.World, last script.Outcome) []script.Verb {
 		tenant, _ := c.Ticket.Queue()
 		leaves := notes.Txn{Release: w.Held, Add: count(tenant, c.Queue, records.Overflowed)}
 		if last.Of == script.Offers {
-			leaves.Put = c.Offer.miss(w.Now).Txn.Put
+			leaves.Put = c.Offer.miss(w, last.Failure).Txn.Put
 		}
 		return append([]script.Verb{script.Commit(leaves)}, c.overflow(w, q, routing.NoAnswer)...)
 	}
@@ -140,7 +140,7 @@ func (c *Caller) offer(w script.World, q directory.Queue, last script.Outcome) [
 		return []script.Verb{hint.offer(txn.Earliest(w.Now.Add(q.Ring()), c.limit(q)).Sub(w.Now))}
 	case last.Of == script.Offers:
 		c.Offer = nil
-		return []script.Verb{hint.miss(w.Now)}
+		return []script.Verb{hint.miss(w, last.Failure)}
 	}
 	c.Offer = nil
 	return c.wait(w, q, last)
@@ -156,7 +156,7 @@ func (c *Caller) wait(w script.World, q directory.Queue, last script.Outcome) []
 	switch {
 	case last.Keys != "" && keys != "":
 		c.Outcome, c.Left = records.AskedForCallback, w.Now
-		return []script.Verb{script.Commit(request.replace(c.Ticket)), script.Play(spoken.CallbackPromise + spoken.Goodbye), script.HangUp(routing.Completed)}
+		return []script.Verb{script.Commit(request.replace(c.Ticket, w.View.Level)), script.Mention(spoken.CallbackPromise + spoken.Goodbye), script.HangUp(routing.Completed)}
 	case last.Of == script.Asks && !last.Failed():
 		return []script.Verb{script.Mention(position(last.Count) + proposal)}
 	case txn.Due(c.AnnounceAt, w.Now):

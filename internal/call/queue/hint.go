@@ -3,13 +3,12 @@ package queue
 import (
 	"time"
 
+	"stayline/internal/base/level"
+	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
 )
-
-// missRest is how long an agent is left alone after an offer that it refused or let ring.
-const missRest = 5 * time.Second
 
 // Hint says that some agents seem to be free for a ticket.
 type Hint struct {
@@ -43,12 +42,17 @@ func (h *Hint) offer(ring time.Duration) script.Verb {
 	return script.Offer(agents, ring)
 }
 
-// miss gives the agents up, and lets the ticket be offered again.
-func (h *Hint) miss(now time.Time) script.Verb {
+// miss gives the agents up, and lets the ticket be offered again. Those whose refusal is of this caller alone stay free for others.
+func (h *Hint) miss(w script.World, why routing.Failure) script.Verb {
 	tenant, _ := h.Ticket.Queue()
-	txn, rest := notes.Txn{Release: []string{notes.Offering(string(h.Ticket))}}, notes.RestFor(now, missRest)
-	rest.Missed = h.Ticket.Turn()
+	txn := notes.Txn{Release: []string{notes.Offering(string(h.Ticket))}}
+	ofCaller := w.View.Level >= level.Three && (why == routing.Incompatible || why == routing.Unidentified)
 	for _, agent := range h.Agents {
+		rest, fits := agent.Rest.Refusing(h.Ticket.Turn(), w.Now)
+		if !ofCaller || !fits {
+			rest = notes.RestFor(w.Now, notes.MissRest)
+			rest.Missed = h.Ticket.Turn()
+		}
 		name := tenant.Agent(agent.Name)
 		txn.Release, txn.Put = append(txn.Release, name), append(txn.Put, notes.Note{Key: notes.RestKey(name), Value: rest.Value()})
 	}

@@ -18,6 +18,9 @@ var (
 	Incompatible = Failure{488, "incompatible"}
 )
 
+// Unidentified is the refusal of an end that takes no anonymous calls (RFC 5079).
+var Unidentified = Failure{433, "refused"}
+
 // FromStatus turns an end's refusal into the caller's. A status that needs a header of the end's, or that
 // would make the caller think that we are down, is not passed on (RFC 3261 §16.7).
 func FromStatus(status int) Failure {
@@ -32,7 +35,7 @@ func FromStatus(status int) Failure {
 		return NoAnswer
 	case 415, 488, 606:
 		return Incompatible
-	case 403:
+	case 403, 433:
 		return Failure{status, "refused"}
 	case 482, 483:
 		return Loop

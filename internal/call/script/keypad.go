@@ -39,6 +39,8 @@ type keypad struct {
 	Unechoed string    `cbor:"5,keyasint,omitempty"`
 	// Doubt is, for each way, until when its keys are suspect.
 	Doubt [2]time.Time `cbor:"6,keyasint,omitzero"`
+
+	handover handover
 }
 
 func (k *keypad) press(key byte, way Way, now time.Time) {

@@ -72,7 +72,7 @@ func TestAnEntrysPauseBeginsWhenItsKeyComesUp(t *testing.T) {
 	up := w.Now.Add(1500 * time.Millisecond)
 	for ; w.Now.Sub(up) < 2500*time.Millisecond; w.Now = w.Now.Add(100 * time.Millisecond) {
 		if s.Advance(w, program).Report {
-			s.Report(&media.Report{SinceKey: w.Now.Sub(up)}, w.Now)
+			s.Report(&media.Report{SinceKey: w.Now.Sub(up)}, false, w.Now)
 		}
 	}
 	s.Press("3", ByAudio, w.Now)

@@ -374,15 +374,19 @@ func (s *Script) Press(keys string, way Way, now time.Time) {
 	}
 }
 
-// Report takes a report of the caller's present anchor.
-func (s *Script) Report(r *media.Report, now time.Time) {
+// Report takes a report of the caller's present anchor. Planned says that its address was last moved on purpose.
+func (s *Script) Report(r *media.Report, planned bool, now time.Time) {
 	before := s.Keypad.Anchor
-	s.Press(s.Keypad.Anchor.Take(r.Keyed), ByAudio, now)
+	keys, all := s.Keypad.handover.take(&s.Keypad.Anchor, r.Keyed, planned, now)
+	if s.Entry.checks > 0 && s.Entry.Keys != "" && s.Keypad.handover.breaksOff(r, now) {
+		keys += string(media.Gap)
+	}
+	s.Press(keys, ByAudio, now)
 	s.effects.Save = s.effects.Save || s.Keypad.Anchor != before
 	if r.Played != 0 && r.Played == s.Prompt.Number {
 		s.Prompt, s.effects.Save, s.Entry.unplayed = media.Prompt{}, true, r.Unplayed
 	}
-	s.Entry.checked = s.Entry.checks > 0
+	s.Entry.checked = s.Entry.checks > 0 && all
 	s.heldUntil(r.SinceKey, now)
 	s.Recording.report(r.Taped, now)
 }

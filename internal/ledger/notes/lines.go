@@ -2,6 +2,7 @@ package notes
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 )
@@ -48,8 +49,38 @@ type Rest struct {
 	// Since is when the agent became idle. It gets no offer before Until.
 	Since int64 `cbor:"1,keyasint,omitempty"`
 	Until int64 `cbor:"2,keyasint,omitempty"`
-	// Missed is the turn of the ticket that it did not answer, if that is why it rests.
+	// Missed is the turn of the ticket that it did not answer, if that is why it rests. Without Until, it has the turns of
+	// those that it has refused in a row, the last first.
 	Missed string `cbor:"3,keyasint,omitempty"`
+}
+
+const (
+	// MissRest is how long an agent is left alone after an offer that it did not take.
+	MissRest = 5 * time.Second
+	// maxRefused bounds a Rest, which each offer stores for each of its agents.
+	maxRefused = 31
+)
+
+// Refusing returns the Rest of an agent that cannot take one more ticket, but is free for others. It needs level 3.
+func (r Rest) Refusing(turn string, now time.Time) (_ Rest, fits bool) {
+	earlier := r.Refused()
+	if slices.Contains(earlier, turn) { // Another round has begun.
+		earlier = nil
+	}
+	return Rest{Since: now.UnixMilli(), Missed: turn + strings.Join(earlier, "")}, len(earlier) < maxRefused
+}
+
+// Refused returns the turns that Refusing was given.
+func (r Rest) Refused() (turns []string) {
+	for left := r.Missed; r.Until == 0 && len(left) >= TurnLength; left = left[TurnLength:] {
+		turns = append(turns, left[:TurnLength])
+	}
+	return turns
+}
+
+// Refuses reports whether the agent is not to be offered a ticket yet.
+func (r Rest) Refuses(turn string, now int64) bool {
+	return now < r.Since+MissRest.Milliseconds() && slices.Contains(r.Refused(), turn)
 }
 
 // RestFor returns a Rest that begins now.

@@ -4,6 +4,7 @@ package keypad
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,11 @@ type Listener struct {
 	streams [2]stream // Newest first. Some ends send events under an SSRC of their own.
 	recent  [4]event  // Newest first.
 	line    line
+
+	// began and opening are for media.Keyed. ended is what newest was at the last Leave.
+	began, ended *media.Seam
+	newest       media.Seam
+	opening      uint32
 }
 
 type stream struct {
@@ -58,7 +64,28 @@ func New(name uint64, keys media.Keys, reopened bool, now time.Duration) *Listen
 	if reopened {
 		l.gap() // The last holder's first report may never have been saved.
 	}
+	l.opening = l.count
 	return l
+}
+
+// Leave is for a listener whose address has been given away. It reports whether there is more for Keyed.
+func (l *Listener) Leave() bool {
+	news := l.newest != media.Seam{} && (l.ended == nil || *l.ended != l.newest)
+	if news {
+		l.ended = new(l.newest)
+	}
+	return news
+}
+
+func seamAt(p packet.RTP, isEvent bool) media.Seam {
+	const firstDynamic, longestPacketMS = 96, 60
+	seam := media.Seam{SSRC: p.SSRC(), Sequence: p.Sequence(), Timestamp: p.Timestamp(), Step: longestPacketMS * 8}
+	if isEvent {
+		seam.Step = math.MaxUint32
+	} else if p.PayloadType() >= firstDynamic {
+		seam.Step = longestPacketMS * 48
+	}
+	return seam
 }
 
 // Follow takes the Keys of a new Spec.
@@ -66,7 +93,7 @@ func (l *Listener) Follow(keys media.Keys) {
 	// Keys that go back to its predecessor were not saved. Any other listener has come in between, after presses that the call has.
 	replaced := keys.Listener != l.name && keys.Listener != l.follows
 	if l.keys = keys; replaced {
-		l.follows, l.presses = keys.Listener, nil
+		l.follows, l.presses, l.began, l.opening = keys.Listener, nil, nil, 0
 		l.add(media.Press{Key: media.Gap})
 	}
 }
@@ -75,11 +102,14 @@ func (l *Listener) Follow(keys media.Keys) {
 func (l *Listener) Keyed() *media.Keyed {
 	first := l.count - uint32(len(l.presses))
 	if l.keys.Listener == l.name {
-		if first = max(first, l.keys.Count); first >= l.count {
+		if first = min(max(first, l.keys.Count), l.count); first >= l.count && l.ended == nil {
 			return nil
 		}
 	}
-	return &media.Keyed{Listener: l.name, Follows: l.keys.Listener, First: first, Presses: slices.Clone(l.presses[len(l.presses)-int(l.count-first):])}
+	return &media.Keyed{
+		Listener: l.name, Follows: l.keys.Listener, First: first, Presses: slices.Clone(l.presses[len(l.presses)-int(l.count-first):]),
+		Began: l.began, Opening: l.opening, Ended: l.ended,
+	}
 }
 
 // Hear takes each of the end's packets, and reports whether there is more for Keyed.
@@ -94,9 +124,14 @@ func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
 	}
 	l.line.hear(p, isPress, ahead, now)
 	hidden := lost || l.awaits && now-l.opened > hidingTime && !p.Marked()
-	l.awaits = false
 	if hidden && (known != 0 || l.recent[0].ended) {
 		l.gap()
+	}
+	if ahead > 0 {
+		l.newest = seamAt(p, isEvent)
+	}
+	if l.awaits {
+		l.awaits, l.began, l.opening = false, new(l.newest), l.count
 	}
 	switch last := &l.recent[0]; {
 	case !isPress:
@@ -104,9 +139,14 @@ func (l *Listener) Hear(p packet.RTP, isEvent bool, now time.Duration) bool {
 		l.recent[known].extend(e)
 	case ahead <= 0 && last.Key != 0 && last.SSRC == e.SSRC && int16(e.sequence-last.sequence) < 0:
 		l.gap() // A later press has overtaken all of it.
+	case ahead <= 0 && last.Key == 0 && l.began != nil && l.began.Sequence-e.sequence <= maxMisorder:
+		l.gap() // The last holder may have heard it, and a later one.
 	default:
 		// The first may be the rest of one that the last holder heard, or a copy of its start.
 		e.Fresh = !hidden && (last.Key != 0 || e.marked && now-l.opened > hidingTime)
+		if !e.Fresh && last.Key == 0 {
+			e.Marked, e.Midway = e.marked, !e.marked
+		}
 		copy(l.recent[1:], l.recent[:])
 		*last = e
 		l.add(e.Press)
@@ -201,10 +241,11 @@ func (r *event) includes(e event) bool {
 	return true
 }
 
-// gap leaves out one that follows another which the call has yet to take, so that a bad line costs few saves.
+// gap leaves out one that follows another which the call has yet to take, so that a bad line costs few saves. The call may skip
+// the opening ones.
 func (l *Listener) gap() {
 	taken := l.keys.Listener == l.name && l.keys.Count >= l.count
-	if taken || l.count == 0 || l.presses[len(l.presses)-1].Key != media.Gap {
+	if taken || l.count == 0 || l.began != nil && l.count == l.opening || l.presses[len(l.presses)-1].Key != media.Gap {
 		l.add(media.Press{Key: media.Gap})
 	}
 }

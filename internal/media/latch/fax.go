@@ -3,26 +3,61 @@ package latch
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/media/packet"
 )
 
+const mostLost = 100
+
 // AdmitFax is AdmitRTP for T.38, whose packets name no stream, and whose ends take turns at being silent. So a phone's source
 // gives way only to the very address in its SDP. The port that its audio came from gives way
-// to any until it has sent two packets in sequence.
+// to any until it has sent two packets in sequence. And a NAT may give the source a new mapping.
 func (l *Latch) AdmitFax(from netip.AddrPort, data []byte, now time.Duration) bool {
 	follows := l.continuesFax(from, data)
 	if from != l.source {
 		vacant := !l.source.IsValid() || l.carrier && now-l.heard >= yieldTime || l.source == l.outgoing && !l.fax.proven
-		if !l.Considers(from) || from != l.remote && (!vacant || from == l.outgoing && l.source.IsValid()) {
+		if !l.Considers(from) || from != l.remote && (from == l.outgoing && l.source.IsValid() || !vacant && !l.remapsFax(from, data)) {
 			return false
 		}
 		l.latch(from, stream{})
-		l.fax = faxStream{}
+		l.fax.proven = false
 	}
-	l.heard, l.fax = now, faxStream{true, l.fax.proven || follows, faxSequence(data)}
+	l.heard, l.fax.known, l.fax.proven, l.fax.sequence = now, true, l.fax.proven || follows, faxSequence(data)
 	return true
+}
+
+// remapsFax reports whether a packet from another port of the source's is the very next of its fax. A neighbour could guess
+// that. So there is one try, and the port that it displaces may come back for good.
+func (l *Latch) remapsFax(from netip.AddrPort, data []byte) bool {
+	f := &l.fax
+	if from.Addr() != l.source.Addr() || l.source == l.remote || !isUDPTL(data) {
+		return false
+	}
+	sequence := faxSequence(data)
+	if slices.ContainsFunc(f.displaced[:], func(d faxSource) bool { return d.port == from && sequence-d.next <= mostLost }) {
+		f.displaced, f.contested = [len(f.displaced)]faxSource{}, true
+		return true
+	}
+	left, room := faxSource{l.source, f.sequence + 1}, slices.Index(f.displaced[:], faxSource{})
+	switch {
+	case f.contested || room < 0:
+		return false
+	case !f.proven && l.stream.counted && sequence <= 1: // The source is still that of the audio.
+		left.next = 0
+	case !f.known || sequence != left.next:
+		f.contested = !f.known || sequence != f.sequence // Many ends send a packet several times.
+		return false
+	}
+	f.displaced[room] = left
+	return true
+}
+
+// faxSource is a port, with the sequence number that it would send next.
+type faxSource struct {
+	port netip.AddrPort
+	next uint16
 }
 
 // IsLeftOver reports whether a packet of an end that has changed to T.38 is the last of its audio, or a keep-alive of that.
@@ -52,10 +87,11 @@ func isUDPTL(data []byte) bool {
 type faxStream struct {
 	known, proven bool
 	sequence      uint16
+	contested     bool
+	displaced     [4]faxSource
 }
 
 func (l *Latch) continuesFax(from netip.AddrPort, data []byte) bool {
-	const mostLost = 100
 	return from == l.source && l.fax.known && faxSequence(data)-l.fax.sequence-1 <= mostLost
 }
 

@@ -72,3 +72,25 @@ func TestEveryPacketOfALongFaxPassesFromAnyPort(t *testing.T) {
 		}
 	}
 }
+
+func TestFaxIsFollowedToANewMappingUnlessSomebodyGuesses(t *testing.T) {
+	later := netip.AddrPortFrom(faxOffice, 2002)
+	type sent struct {
+		from     netip.AddrPort
+		sequence int
+		passes   bool
+	}
+	for name, packets := range map[string][]sent{
+		"at its start":             {{faxPort, 0, true}, {neighbourPort, 0, false}, {faxPort, 1, true}},
+		"in its middle":            {{faxPort, 0, true}, {faxPort, 1, true}, {later, 2, true}, {later, 3, true}},
+		"after a wrong guess":      {{faxPort, 0, true}, {faxPort, 1, true}, {neighbourPort, 9, false}, {neighbourPort, 2, false}},
+		"the machine wins it back": {{faxPort, 0, true}, {neighbourPort, 1, true}, {faxPort, 1, true}, {neighbourPort, 2, false}},
+	} {
+		l := faxingAt(4000)
+		for i, p := range packets {
+			if l.passes(p.from, training(p.sequence), time.Duration(i+1)*time.Second) != p.passes {
+				t.Errorf("%s: %+v", name, p)
+			}
+		}
+	}
+}

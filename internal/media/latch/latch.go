@@ -1,7 +1,8 @@
 // Package latch decides which packets at an anchor are its end's, and so where the end's audio goes
 // (RFC 4961, RFC 7362).
 //
-// Only the IP addresses of the end's signalling and SDP are considered, unless it is media.Translated. Since a whole office may share
+// Only the IP addresses of the end's signalling and SDP are considered, unless it is media.Translated or has a temporary one.
+// Since a whole office may share
 // one, a phone does not lose its place by pausing, and after a second gives way only to a source that goes on with its
 // RTP stream or holds its SRTP key. A carrier has no neighbours, so a new stream may also follow one that has stopped.
 package latch
@@ -149,7 +150,12 @@ func (l *Latch) Considers(from netip.AddrPort) bool {
 
 func (l *Latch) fitsSignalling(from netip.AddrPort) bool {
 	return from.Port() != 0 && (l.names(from.Addr()) || l.translated == media.FromAnyPort ||
-		l.translated == media.FromSamePort && (from.Port() == l.remote.Port() || from.Port() == l.remoteRTCP.Port()))
+		(from.Port() == l.remote.Port() || from.Port() == l.remoteRTCP.Port()) && (l.translated == media.FromSamePort || l.mayBeTemporary(from.Addr())))
+}
+
+// mayBeTemporary reports whether the address could be a phone's newer one (RFC 8981), while its connection keeps the old.
+func (l *Latch) mayBeTemporary(ip netip.Addr) bool {
+	return !l.carrier && !l.ice && ip.Is6() && ip.IsGlobalUnicast() && netip.PrefixFrom(l.signal, 64).Contains(ip)
 }
 
 // names reports whether the end's signalling has the address.
@@ -222,7 +228,7 @@ func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Du
 func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 	better, silent := l.fit(c.from)-l.fit(l.source), now-l.heard >= yieldTime
 	switch named := l.names(c.from.Addr()); {
-	case l.source.IsValid() && named != l.names(l.source.Addr()) && l.translated != media.Untranslated:
+	case l.source.IsValid() && named != l.names(l.source.Addr()) && !l.ice:
 		return named
 	case !named && !c.stream.steady():
 		return false

@@ -2,6 +2,7 @@
 package music
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
@@ -73,9 +74,9 @@ func (p *Player) Carry(buffer []byte, frame int64, codecs *media.Codecs, payload
 	case codecs.Play == media.Opus:
 		return append(p.header(buffer, frame, codecs.Opus, media.Opus.ClockRate()), payload...)
 	case codecs.Play == media.PCMA:
-		return append(p.header(buffer, frame, media.TypePCMA, rate), payload...)
+		return append(p.header(buffer, frame, cmp.Or(codecs.G711, media.TypePCMA), rate), payload...)
 	}
-	return append(p.header(buffer, frame, media.TypePCMU, rate), payload...)
+	return append(p.header(buffer, frame, cmp.Or(codecs.G711, media.TypePCMU), rate), payload...)
 }
 
 // Key writes the header of a packet of the key that was pressed at a frame (RFC 4733 §2.5.1.2).

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"stayline/internal/base/clock"
@@ -144,6 +145,35 @@ func (a *anchor) overhear(p packet.RTP, now time.Duration) {
 	if codec := codecs.Of(p.PayloadType()); s.recording != nil && codec != media.NoCodec && !a.prompting() {
 		s.recording.Hear(p, codec)
 	}
+}
+
+// leaveKeys has the anchors of a released address report how far they have listened, for as long as they still do.
+// Only a report of flowing audio leaves such an anchor, so this cannot wait for the sweep.
+func (r *Relay) leaveKeys(ip netip.Addr) {
+	time.AfterFunc(media.StoppedAfter/4, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.closed || r.tenures[ip].released == 0 {
+			return
+		}
+		if r.routes.Load().place(ip).yields(r.now()) {
+			r.leaveKeys(ip)
+		}
+		for a := range r.anchors.On(ip) {
+			if a.leaveKeys() {
+				r.announce(a)
+			}
+		}
+	})
+}
+
+// leaveKeys reports whether there is news.
+func (a *anchor) leaveKeys() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	news := a.answering != nil && a.answering.listener != nil && a.answering.listener.Leave()
+	a.hasNews, a.urgent = a.hasNews || news, a.urgent || news
+	return news
 }
 
 // fill adds to a report, and reports whether the call has to act on that.

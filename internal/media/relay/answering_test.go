@@ -321,3 +321,16 @@ func TestAClosedAnchorStoresWhatItHas(t *testing.T) {
 		x.Close()
 	}
 }
+
+func TestAnAnchorWhoseAddressHasLeftSaysHowFarItListened(t *testing.T) {
+	t.Parallel()
+	s := newSteppedSite(t)
+	x, y := s.server(), s.server()
+	e := s.answered(x, func(spec *media.Spec) { spec.Keys.On = true })
+	e.press('1')
+	e.taken(1)
+	x.Release(x.ip, y.config.Incarnation)
+	x.reported(t, e.spec.Anchor, func(r media.Report) bool {
+		return r.Keyed != nil && r.Keyed.Ended != nil && r.Keyed.Ended.Sequence == e.sequence
+	})
+}

@@ -53,6 +53,9 @@ func (r *Relay) publishRoutes() {
 	for ip, t := range r.tenures {
 		places[ip] = cmp.Or(places[ip], &place{})
 		places[ip].tenure, next.standsIn = t, next.standsIn || t.until != 0
+		if was := before.place(ip); t.released != 0 && was != nil && was.held {
+			r.leaveKeys(ip)
+		}
 		if chosen, found := r.witnesses[ip]; found {
 			places[ip].witnesses = next.witnesses(pair{cmp.Or(t.heir, chosen[0]), chosen[1]})
 		}

@@ -175,7 +175,7 @@ func (d *Dispatcher) serve(t *tenant, found *ledger.Surveyed) {
 	}
 	before := t.sent
 	t.sent = map[queue.Ticket]sentHint{}
-	for _, m := range t.roster.match(found) {
+	for _, m := range t.roster.match(found, d.Now().UnixMilli()) {
 		t.sent[m.Ticket] = d.send(m, before[m.Ticket])
 	}
 }

@@ -31,12 +31,12 @@ type turn struct {
 
 // match gives the free agents to the callers, by the priority of their queues and then in order of arrival. Every dispatcher
 // makes the same matches of the same survey. A caller whose server is lost is matched too, so its agent waits for the takeover.
-func (r *roster) match(found *ledger.Surveyed) (matches []match) {
+func (r *roster) match(found *ledger.Surveyed, now int64) (matches []match) {
 	for i, agent := range found.Agents {
 		r.agents[agent.Name].free = &found.Agents[i]
 	}
 	for _, t := range r.turns(found.Lines) {
-		for _, m := range t.choose() {
+		for _, m := range t.choose(now) {
 			t.Agents, m.free = append(t.Agents, queue.Agent{Name: m.name, Rest: m.free.Rest}), nil
 		}
 		if t.Agents != nil {
@@ -61,7 +61,10 @@ func (r *roster) turns(lines []ledger.Line) (turns []turn) {
 			continue
 		}
 		free := stillFree(t.members)
-		for i, note := range line.Next[:min(len(line.Next), len(free))] {
+		if len(free) == 0 {
+			continue
+		}
+		for i, note := range line.Next {
 			ticket := ticketOf(note)
 			turns = append(turns, turn{match{queue.Hint{Ticket: ticket}, note}, ticket.Place(), t, free, line.More && i == len(line.Next)-1})
 		}
@@ -86,8 +89,15 @@ func stillFree(members []*member) (free []*member) {
 	return free
 }
 
-func (t *turn) choose() []*member {
-	free, own := stillFree(t.free), t.Ticket.Turn()
+// candidates leaves out the agents that have just refused the caller, and one whose own call-back this is.
+func (t *turn) candidates(now int64) []*member {
+	request, _ := queue.ReadRequest(t.note)
+	own := t.Ticket.Turn()
+	return slices.DeleteFunc(stillFree(t.free), func(m *member) bool { return m.name == request.Number || m.free.Rest.Refuses(own, now) })
+}
+
+func (t *turn) choose(now int64) []*member {
+	free, own := t.candidates(now), t.Ticket.Turn()
 	// An agent in order keeps its place in the list until it has missed an offer while this caller waited.
 	since := func(m *member) int64 {
 		rest := m.free.Rest

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
 	"stayline/internal/call/queue"
@@ -25,7 +27,8 @@ type centre struct {
 	session *ledger.Session
 	roster  *roster
 	queues  []string
-	clock   int // When the next caller joins.
+	clock   int   // When the next caller joins.
+	later   int64 // How long after now it is surveyed.
 }
 
 func agent(n int) string { return fmt.Sprintf("+1202555%04d", n) }
@@ -72,9 +75,9 @@ func (c *centre) occupy(n int) {
 }
 
 func (c *centre) matches() []match {
-	survey := &ledger.Survey{Tenant: acme, Now: now, Depth: depth}
+	survey := &ledger.Survey{Tenant: acme, Now: now + c.later, Depth: depth}
 	c.roster.list(c.queues, survey)
-	return c.roster.match(new(ledger.Inspect(c.log.State, survey)))
+	return c.roster.match(new(ledger.Inspect(c.log.State, survey)), survey.Now)
 }
 
 // expect wants each caller with the last digits of its agents.
@@ -178,4 +181,32 @@ func TestAnAgentInOrderGoesLastAfterMissingAnEarlierCaller(t *testing.T) {
 	c.join("later", "600", queue.Ordinary)
 	c.rest(0, notes.Rest{Since: 20, Missed: "0"})
 	c.expect("later 1")
+}
+
+func TestCallersWhomAnAgentCannotTakeDoNotHoldItsLineUp(t *testing.T) {
+	c := newCentre(t, directory.Queue{Agents: agents(0, 2)})
+	var rest notes.Rest
+	for n := range 5 {
+		rest, _ = rest.Refusing(c.join(fmt.Sprint("hidden", n), "600", queue.Ordinary).Turn(), time.UnixMilli(now))
+	}
+	c.join("amy", "600", queue.Ordinary)
+	c.rest(0, rest)
+	c.expect("hidden0 1 amy 0")
+	c.occupy(1)
+	c.expect("amy 0")
+	c.later = notes.MissRest.Milliseconds()
+	c.expect("hidden0 0")
+}
+
+func TestNoAgentIsOfferedItsOwnCallback(t *testing.T) {
+	c := newCentre(t, directory.Queue{Agents: agents(0, 2)})
+	request := notes.RequestMark + string(codec.Encode(queue.Request{Number: agent(0)}))
+	for n := range 3 {
+		ticket := fmt.Sprintf("%s%s%016d@0", acme.Line("600"), queue.Preferred, n)
+		c.commit(ledger.Call{ID: ident.CallID(fmt.Sprint(n))}, notes.Txn{Put: []notes.Note{{Key: notes.HoldKey(ticket), Value: []byte(request)}}})
+	}
+	c.join("amy", "600", queue.Ordinary)
+	c.expect(request + " 1 amy 0")
+	c.occupy(1)
+	c.expect("amy 0")
 }

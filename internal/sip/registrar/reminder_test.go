@@ -28,3 +28,14 @@ func TestMobileDoesNotExpireBeforeItsTurnAtTheWebhook(t *testing.T) {
 	}
 	w.wantFlows()
 }
+
+func TestMobileWaitsForItsTurnAtTheWebhookAfterAnOutageToo(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.allowPush()
+	w.register(200, p, "Contact: <sip:100@10.0.0.9"+pushParams)
+	w.outageEnds, w.busyUntil = w.Now().Add(time.Minute), w.Now().Add(66*time.Minute)
+	w.Advance(67 * time.Minute)
+	if w.wantFlows(p.Flow); len(w.pushes) == 0 {
+		t.Error("it was not woken")
+	}
+}

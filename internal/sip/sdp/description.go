@@ -111,7 +111,7 @@ func (d *Description) Write(origin Origin) []byte {
 		line(d.WebRTC.sessionLines())
 	}
 	for _, stream := range d.Declined[:d.Position] {
-		line("m=", stream)
+		line("m=", d.otherStream(stream))
 	}
 	if d.Codecs.Fax() {
 		text = append(text, d.faxLines()...)
@@ -120,7 +120,7 @@ func (d *Description) Write(origin Origin) []byte {
 	}
 	line("a=", d.Direction.String())
 	for _, stream := range d.Declined[d.Position:] {
-		line("m=", stream)
+		line("m=", d.otherStream(stream))
 	}
 	return text
 }

@@ -34,6 +34,15 @@ func (list Codecs) InOneStream() Codecs {
 	return list[i : i+1]
 }
 
+// LeaveFax has a description that follows one of T.38 put its audio back in the m= line that the end closed for that, if it
+// did. Some ends read only that line.
+func (d *Description) LeaveFax() {
+	i := slices.IndexFunc(d.Declined[:d.Position], func(line string) bool { return strings.HasPrefix(line, "audio ") })
+	if i >= 0 && !d.Codecs.Fax() {
+		d.Declined, d.Position = slices.Concat(d.Declined[:i], d.Declined[i+1:d.Position], []string{"image 0 udptl t38"}, d.Declined[d.Position:]), i
+	}
+}
+
 func (s *section) isFax() bool {
 	return len(s.media) > 0 && s.media[0] == "image" && strings.EqualFold(s.media[2], "udptl") && strings.EqualFold(s.media[3], "t38")
 }

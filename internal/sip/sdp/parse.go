@@ -71,6 +71,9 @@ func choose(sections []section, parse func(session, stream *section) (Descriptio
 		if chosen.WebRTC != nil {
 			lines += midLine(stream.web.mid)
 		}
+		if w := chosen.WebRTC; w != nil && w.Bundled {
+			w.Tagged = cmp.Or(w.Tagged, taggedVideo(&sections[0], &sections[1+chosen.Position], stream))
+		}
 		chosen.Declined = append(chosen.Declined, lines)
 	}
 	return chosen, nil

@@ -3,6 +3,7 @@ package sdp
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"stayline/internal/media/webrtc"
@@ -36,6 +37,42 @@ type WebRTC struct {
 	Restarts uint32 `cbor:"6,keyasint,omitempty"`
 	// Redundant, in an end's description, is the payload number of its redundant audio, which is left out of its codecs.
 	Redundant uint8 `cbor:"7,keyasint,omitempty" level:"3"`
+	Tagged    Video `cbor:"8,keyasint,omitzero" level:"3"`
+}
+
+// Video is a stream that may have the only transport of the audio's BUNDLE group. Chromium refuses an answer that declines it, so
+// it is made inactive.
+type Video struct {
+	Mid string `cbor:"1,keyasint,omitempty" level:"3"`
+	// Type is the payload number of VP8, which every browser has (RFC 7742 §5).
+	Type uint8 `cbor:"2,keyasint,omitempty" level:"3"`
+	// Spare says that the audio has candidates too. Chromium goes on listing those after an answer has bundled it with the video.
+	Spare bool `cbor:"3,keyasint,omitempty" level:"3"`
+}
+
+// taggedVideo returns the zero Video unless the stream is one.
+func taggedVideo(session, audio, stream *section) Video {
+	if stream.media[0] != "video" || stream.media[1] == "0" || !strings.HasPrefix(session.web.bundle, stream.web.mid+" ") {
+		return Video{}
+	}
+	for _, a := range stream.attributes {
+		digits, name := cutWord(a.value)
+		if n, err := strconv.ParseUint(digits, 10, 7); err == nil && a.name == "rtpmap" && strings.EqualFold(name, "VP8/90000") {
+			return Video{strings.Clone(stream.web.mid), uint8(n), audio.web.gathered}
+		}
+	}
+	return Video{}
+}
+
+// otherStream returns one of Declined as it is written.
+func (d *Description) otherStream(declined string) string {
+	if d.WebRTC == nil || d.WebRTC.Tagged.Mid == "" || !strings.HasSuffix(declined, midLine(d.WebRTC.Tagged.Mid)) {
+		return declined
+	}
+	video := d.WebRTC.Tagged
+	return strings.Join([]string{
+		"video " + number(d.RTP.Port()) + " " + d.Profile + " " + number(video.Type), "a=rtpmap:" + number(video.Type) + " VP8/90000", "a=inactive", d.transportLines(),
+	}, "\r\n") + midLine(video.Mid)
 }
 
 // ForBrowser returns the frame of a first offer to a browser.
@@ -51,7 +88,7 @@ func (w *WebRTC) equal(other *WebRTC) bool {
 type webLines struct {
 	fingerprint                  webrtc.Fingerprint
 	setup, mid, bundle, fragment string
-	muxed, lite                  bool
+	muxed, lite, gathered        bool
 }
 
 func (l *webLines) take(attribute string) {
@@ -70,6 +107,8 @@ func (l *webLines) take(attribute string) {
 		l.fragment = value
 	case "rtcp-mux":
 		l.muxed = true
+	case "candidate":
+		l.gathered = true
 	case "ice-lite":
 		l.lite = true
 	}
@@ -91,21 +130,25 @@ func parseWebRTC(session, stream *webLines) *WebRTC {
 
 func (w *WebRTC) sessionLines() string {
 	if w.Bundled {
-		return "a=ice-lite\r\na=group:BUNDLE " + w.Mid
+		return "a=ice-lite\r\na=group:BUNDLE " + strings.TrimSpace(w.Tagged.Mid+" "+w.Mid)
 	}
 	return "a=ice-lite"
 }
 
 // webRTCLines names no SSRC, since a browser would then not play that of a new holder.
 func (d *Description) webRTCLines() string {
+	return d.transportLines() + "\r\na=msid:call audio" + midLine(d.WebRTC.Mid)
+}
+
+func (d *Description) transportLines() string {
 	w := d.WebRTC
 	// A browser goes to another address only in an ICE restart, so each address has credentials of its own.
 	fragment, password := webrtc.Secret(d.Crypto.Key).Credentials(d.RTP.String() + " " + number(w.Restarts))
 	return strings.Join([]string{
 		"a=ice-ufrag:" + fragment, "a=ice-pwd:" + password,
 		"a=candidate:1 1 udp 2130706431 " + d.RTP.Addr().String() + " " + number(d.RTP.Port()) + " typ host", "a=end-of-candidates",
-		"a=fingerprint:" + string(w.Fingerprint), "a=setup:" + setupNames[w.Setup], "a=rtcp-mux", "a=msid:call audio",
-	}, "\r\n") + midLine(w.Mid)
+		"a=fingerprint:" + string(w.Fingerprint), "a=setup:" + setupNames[w.Setup], "a=rtcp-mux",
+	}, "\r\n")
 }
 
 // midLine is to follow another line.
@@ -142,10 +185,14 @@ func (list Codecs) ForWebRTC() Codecs {
 
 // Bound returns every codec to which an end's description gives a number.
 func (d *Description) Bound() Codecs {
-	if d.WebRTC == nil || d.WebRTC.Redundant == 0 {
-		return d.Codecs
+	bound := slices.Clip(d.Codecs)
+	if w := d.WebRTC; w != nil && w.Redundant != 0 {
+		bound = append(bound, Codec{Type: w.Redundant, Name: "red/48000/2"})
 	}
-	return append(slices.Clip(d.Codecs), Codec{Type: d.WebRTC.Redundant, Name: "red/48000/2"})
+	if w := d.WebRTC; w != nil && w.Tagged.Mid != "" {
+		bound = append(bound, Codec{Type: w.Tagged.Type, Name: "VP8/90000"})
+	}
+	return bound
 }
 
 // ClearOf gives a free number to each of the codecs whose own stands for another codec in bound.

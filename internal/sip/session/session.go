@@ -74,6 +74,8 @@ type Session struct {
 type Site struct {
 	RTP  netip.AddrPort
 	Rand *rand.Rand
+	// DeclinesVideo is set while an heir could not know of an sdp.Video.
+	DeclinesVideo bool
 }
 
 // Codecs returns those on which the end and we agree, under the end's numbers.
@@ -107,6 +109,9 @@ func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, pt
 	}
 	if frame.WebRTC != nil {
 		frame.WebRTC, frame.Codecs = s.offerWebRTC(frame.WebRTC), frame.Codecs.ForWebRTC()
+		if at.DeclinesVideo {
+			frame.WebRTC.Tagged = sdp.Video{}
+		}
 	}
 	return frame
 }
@@ -204,7 +209,11 @@ func (s *Session) Reoffer(at Site, wanted sdp.Codecs) sdp.Description {
 		// Chromium's session fails for good at an offer that rebinds a number of its last description. The next offer may.
 		codecs = codecs.ClearOf(s.Remote.Bound())
 	}
-	return s.Describe(at, s.Local, codecs, s.Local.Ptime)
+	offer := s.Describe(at, s.Local, codecs, s.Local.Ptime)
+	if s.Local.Codecs.Fax() {
+		offer.LeaveFax()
+	}
+	return offer
 }
 
 // Outdated reports whether the end sends its audio to another address than the given one, or with a key that we no

@@ -14,6 +14,9 @@ func (s *Session) BeginsHandshake() bool {
 // offerWebRTC returns our side of a stream, as an offer has it (RFC 8842 §5.5).
 func (s *Session) offerWebRTC(stream *sdp.WebRTC) *sdp.WebRTC {
 	ours := &sdp.WebRTC{Setup: sdp.Either, Mid: stream.Mid, Bundled: stream.Bundled}
+	if video := stream.Tagged; !video.Spare || s.Local.WebRTC != nil && s.Local.WebRTC.Tagged.Mid == video.Mid {
+		ours.Tagged = sdp.Video{Mid: video.Mid, Type: video.Type}
+	}
 	if last := s.Local.WebRTC; last != nil && s.Local.Crypto.Key == s.Key {
 		ours.Fingerprint, ours.Restarts = last.Fingerprint, last.Restarts
 	} else {

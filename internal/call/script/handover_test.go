@@ -1,0 +1,107 @@
+package script
+
+import (
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/media"
+	anchor "stayline/internal/media/keypad"
+	"stayline/internal/media/packet"
+)
+
+const (
+	eventType = 101
+	frame     = 20 * time.Millisecond
+)
+
+// habit gives a packet of a press its timestamp, from that of the press's start and the present one.
+type habit func(began, present uint32) uint32
+
+func lawful(began, _ uint32) uint32 { return began }
+
+func chromium(began, present uint32) uint32 { return present - (present-began)%66_240 }
+
+// dialled returns the packets of a caller who talks between its keys.
+func dialled(keys string, frames int, step uint32, stamp habit) (packets []packet.RTP) {
+	send := func(payloadType uint8, marked bool, timestamp uint32, payload []byte) {
+		packets = append(packets, append(packet.NewRTP(nil, payloadType, marked, uint16(len(packets)), timestamp, 7), payload...))
+	}
+	present := func() uint32 { return uint32(len(packets)) * step }
+	talk := func() {
+		for range 8 {
+			send(111, false, present(), []byte{1, 2, 3, 4})
+		}
+	}
+	talk()
+	for _, key := range []byte(keys) {
+		began := present()
+		for i := range frames + 3 {
+			send(eventType, i == 0, stamp(began, present()), anchor.Event(key, uint16(min(i+1, frames)*160), i >= frames))
+		}
+		talk()
+	}
+	return packets
+}
+
+// moved returns what a call takes if the next holder hears the packets from the cut on, but for some that are lost. Its
+// first report overtakes the other's last.
+func moved(packets []packet.RTP, cut, lost int) (typed string) {
+	var h handover
+	keys, now := media.Keys{On: true}, time.Unix(1, 0)
+	report := func(l *anchor.Listener) {
+		taken, _ := h.take(&keys, l.Keyed(), true, now)
+		typed += taken
+		l.Follow(keys)
+	}
+	hear := func(l *anchor.Listener, packets []packet.RTP) {
+		for i, p := range packets {
+			l.Hear(p, p.PayloadType() == eventType, time.Duration(i)*frame)
+		}
+	}
+	first := anchor.New(1, keys, false, 0)
+	report(first)
+	hear(first, packets[:cut])
+	next := anchor.New(2, keys, true, 0)
+	report(next)
+	first.Leave()
+	report(first)
+	hear(next, packets[cut+lost:])
+	now = now.Add(seamTime)
+	report(next)
+	return typed
+}
+
+func TestAPlannedMoveLeavesAnEntryWhole(t *testing.T) {
+	packets := dialled("4711#", 5, 160, lawful)
+	for cut := 1; cut < len(packets); cut++ {
+		if got := moved(packets, cut, 0); got != "4711#" {
+			t.Errorf("cut at %d: %q", cut, got)
+		}
+	}
+}
+
+func TestKeysAreRightOrMarkedThroughAMove(t *testing.T) {
+	keys := "11211"
+	habits := []habit{lawful, chromium, func(_, present uint32) uint32 { return present }, func(_, _ uint32) uint32 { return 5000 }}
+	for seed := range uint64(5000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		packets := dialled(keys, 2+r.IntN(2)*r.IntN(100), 960, habits[r.IntN(len(habits))])
+		lost := r.IntN(2) * r.IntN(20)
+		got := moved(packets, 1+r.IntN(len(packets)-lost-1), lost)
+		if whole, _, marked := strings.Cut(got, "?"); !strings.HasPrefix(keys, whole) || !marked && whole != keys {
+			t.Fatalf("seed %d: %q", seed, got)
+		}
+	}
+}
+
+func TestChromiumsLongPressCountsOnceThroughATakeover(t *testing.T) {
+	packets, once := dialled("5", 300, 960, chromium), regexp.MustCompile(`^5\?+$`)
+	for cut := 10; cut < 290; cut++ {
+		if got := moved(packets, cut, 10); !once.MatchString(got) {
+			t.Fatalf("cut at %d: %q", cut, got)
+		}
+	}
+}

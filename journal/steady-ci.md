@@ -151,3 +151,7 @@ A hang on a channel still passes there. `scripts/slow races` fails for any panic
 
 `TestTheWebPagesPhonesTalkThroughATakeover` failed once, while twelve or more other clusters shared its cores: the held party never heard music. It then passed 166 runs, about half of them beside such clusters, and **the cause was not found**.
 The test took any text with "on hold" for success, which the page's message for a failed hold has too. So the hold itself may have failed, and the test now tells the two apart.
+
+## A deadlock that was none
+
+On a crowded machine `scripts/races` reached its time limit, and failed for two goroutines that had waited five minutes for etcd's read lock. No goroutine held it. A member takes that lock for good when it abandons a failed root, so that nothing of it touches its successor's database. The script now leaves out waits for that database's own locks. The deadlock that it was written for was on other locks, and still fails it.

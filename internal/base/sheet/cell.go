@@ -37,7 +37,7 @@ var (
 	// unmet is what an IF without a second value gives, in the languages of month.
 	unmet = regexp.MustCompile(`^(?:FALSE|FALSCH|FAUX|FALSO|ONWAAR)$`)
 	// withheld is what a database writes for an empty value, and a portal for one that it hides.
-	withheld = regexp.MustCompile(`^(?:(?i:[(<\[]?null[)>\]]?)|\\N|NaN|[*•●]{3,})$`)
+	withheld = regexp.MustCompile(`^(?:NULL|null|(?i:[(<\[]null[)>\]])|\\N|NaN|[*•●]{3,})$`)
 	// truth is what else becomes of true and false, in whatever case they were typed.
 	truth = regexp.MustCompile(`^(?:TRUE|WAHR|VRAI|VERDADERO|VERO|VERDADEIRO|WAAR|True|False)$`)
 )

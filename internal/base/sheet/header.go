@@ -43,7 +43,8 @@ func recognize(cells []string, layouts []Layout) (h header, layout int) {
 	for i, export := range layouts {
 		other := headerOf(cells, export)
 		for c, column := range export.Columns {
-			if other.places[c] >= 0 && other.found > h.found && slices.Contains(export.Marks, column.Name) {
+			better := other.found > h.found || other.found == h.found && column.Exact // Its own name for the password decides a tie.
+			if other.places[c] >= 0 && better && slices.Contains(export.Marks, column.Name) {
 				h, layout = other, i
 			}
 		}
@@ -80,7 +81,7 @@ func (h header) givesWayTo(cells, above []string) bool {
 		return !hasPlainValue(h.read(cells, true)) && headerOf(cells, h.Layout).isComplete()
 	}
 	next := headerOf(cells, h.Layout)
-	if next.found >= 3 {
+	if next.found >= 3 || next.isComplete() && h.isRearrangedBy(next) {
 		return true
 	}
 	if hasPlainValue(h.read(next.cells, true)) {
@@ -89,6 +90,16 @@ func (h header) givesWayTo(cells, above []string) bool {
 	read := h.read(next.cells, false)
 	return next.isComplete() || headerOf(read, h.Layout).found > 0 ||
 		hasPlainValue(h.read(above, true)) && !strings.ContainsFunc(strings.Join(read, ""), unicode.IsDigit)
+}
+
+// isRearrangedBy reports whether a row names one column in the place of another.
+func (h header) isRearrangedBy(next header) bool {
+	for i, place := range next.places {
+		if place >= 0 && place != h.places[i] && slices.Contains(h.places, place) {
+			return true
+		}
+	}
+	return false
 }
 
 // read returns those cells of a row that are not ignored.

@@ -8,14 +8,17 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// typeset is a curly quote, or a space that YAML does not take for one.
-const typeset = `[“”„‘’«»\x{a0}\x{200b}\x{202f}]`
+// YAML takes these for neither a quote nor a space.
+const (
+	curly, oddSpace = `[“”„‘’«»]`, `[\x{a0}\x{200b}\x{202f}]`
+	typeset         = curly + `|` + oddSpace
+)
 
 var (
 	// mayHide spares a file without such a value its second parse.
 	mayHide = regexp.MustCompile(`(?m):[ \t]+(?:[!&]|#\S)|voicemail:[ \t\r]*(?:[#,}]|$)|` + typeset)
 	// typesetEdge may belong to a secret, but is more likely to have been pasted with it.
-	typesetEdge = regexp.MustCompile(`^` + typeset + `|` + typeset + `$`)
+	typesetEdge = regexp.MustCompile(`^` + curly + `.*` + curly + `$|^` + oddSpace + `|` + oddSpace + `$`)
 	// Any other value behind a # was most likely turned off on purpose.
 	secretName     = regexp.MustCompile(`(?:password|secret|^pin)$`)
 	commentedValue = regexp.MustCompile(`^#\S`)
@@ -24,6 +27,17 @@ var (
 	// poundKey is a menu's key that YAML reads as a comment.
 	poundKey = regexp.MustCompile(`(?m)^[ \t]+#:[ \t]+\S+[ \t\r]*$`)
 )
+
+// quoteTypeset keeps hidden from refusing what Marshal writes, and reports whether that took any quotes.
+func quoteTypeset(node *yaml.Node) (quoted bool) {
+	if quoted = node.Kind == yaml.ScalarNode && node.Style == 0 && typesetEdge.MatchString(node.Value); quoted {
+		node.Style = yaml.DoubleQuotedStyle
+	}
+	for _, child := range node.Content {
+		quoted = quoteTypeset(child) || quoted
+	}
+	return quoted
+}
 
 // hidden finds text that the library takes for a tag, an anchor or a comment. An omitted password stays as it is,
 // so nothing else would show that the new one was dropped.
@@ -35,7 +49,7 @@ func hidden(key, value *yaml.Node, want reflect.Type) *Error {
 		return nil
 	}
 	bare := value.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
-	if bare && secretName.MatchString(key.Value) && typesetEdge.MatchString(value.Value) {
+	if value.Style == 0 && secretName.MatchString(key.Value) && typesetEdge.MatchString(value.Value) {
 		return &Error{Line: key.Line, Message: key.Value + " starts or ends with a curly quote or an unusual space; remove that, or put the value in straight quotes"}
 	}
 	empty := bare && value.Value == ""

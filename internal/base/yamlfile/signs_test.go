@@ -59,3 +59,18 @@ func TestAMailboxAPINOrAKeyIsNotDroppedInSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretInCurlyQuotesIsWrittenSoThatItLoads(t *testing.T) {
+	type file struct {
+		Password string `yaml:"password"`
+	}
+	want, path := file{"“hush”"}, filepath.Join(t.TempDir(), "f.yaml")
+	text, _ := Marshal(want)
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var got file
+	if _, err := Load(path, &got); err != nil || got != want {
+		t.Errorf("%q gives %+v, %v", text, got, err)
+	}
+}

@@ -110,6 +110,9 @@ func Marshal(value any) ([]byte, error) {
 	encoder := yaml.NewEncoder(&text)
 	encoder.SetIndent(2)
 	err := errors.Join(encoder.Encode(value), encoder.Close())
+	if written := (&Source{text: text.Bytes()}); err == nil && mayHide.Match(written.text) && quoteTypeset(written.root()) {
+		return Marshal(written.root())
+	}
 	return text.Bytes(), err
 }
 

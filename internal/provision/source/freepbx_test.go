@@ -36,3 +36,10 @@ func TestNoImportLiftsAPhonesOwnLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestATrimmedFreePBXExportStillGivesItsSecret(t *testing.T) {
+	source, err := Phones("p.csv", []byte("extension,password,name,secret\n203,4711,Ann,hush\n"), Into{Tenant: "acme"})
+	if err != nil || source.Change.Phones[0].Password != "hush" {
+		t.Errorf("%+v, %v", source, err)
+	}
+}

@@ -107,9 +107,11 @@ func TestWordsOfAHeaderElsewhereDoNotSpoilASheet(t *testing.T) {
 
 func TestOneTenantsSheetIsReadAsWritten(t *testing.T) {
 	for text, want := range map[string]string{
-		"extension,password,emergency_caller_id,Enabled\n100,hush,+12025550199,yes\n": "100+12025550199 ",
-		"extension,password,Type\n100,Password!,Extension\n101,hush,Fax\n":            "100 101 ",
-		"extension,password\n100,hush\n=\"reception\",HvKqwZpL\n":                     "100 reception ",
+		"extension,password,emergency_caller_id,Enabled\n100,hush,+12025550199,yes\n":     "100+12025550199 ",
+		"extension,password,Type\n100,Password!,Extension\n101,hush,Fax\n":                "100 101 ",
+		"extension,password\n100,hush\n=\"reception\",HvKqwZpL\n":                         "100 reception ",
+		"extension,password,name\n100,hush,Null\n\nS.No,extension,password\n1,101,hush\n": "100 101 ",
+		"extension,password\n100,hush\n2024,extension,password\n1,101,hush\n":             "100 101 ",
 	} {
 		source, err := Phones("p.csv", []byte(text), Into{Tenant: "acme"})
 		if err != nil {

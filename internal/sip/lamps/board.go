@@ -245,7 +245,7 @@ func (b *board) doubtAll(owner ident.Incarnation) {
 func (b *board) dialogs(phone Phone) (dialogs []Dialog) {
 	for _, e := range b.byPhone[phone] {
 		for _, d := range e.Dialogs {
-			if d.rings() && d.PhoneTag == "" {
+			if d.rings() && d.PhoneTag == "" && d.CallID != "" {
 				continue // It would only be told again a moment later, with the tag.
 			}
 			// A dialog is in two calls for a moment when a transfer moves it.

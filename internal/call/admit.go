@@ -88,7 +88,7 @@ func (s *step) invited(e Invited) {
 	s.On(l).Invited(req)
 	pickup := pickupIn(req, party, meant, s.Now)
 	s.Pair[0], s.Emergency = l.ID, target.At(s.Now).Emergency && s.exemptFromChecks(req, target)
-	s.open(s.env, s.Epoch, l, target, sip.User(req.Recipient))
+	s.open(s.env, e.At, s.Epoch, l, target, sip.User(req.Recipient))
 	tenant, _ := s.Directory.Tenant(party.Tenant)
 	s.Music = tenant.Music
 

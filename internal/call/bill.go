@@ -11,6 +11,7 @@ import (
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/records"
 	"stayline/internal/sip/txn"
 )
@@ -48,9 +49,9 @@ type bounds struct {
 }
 
 // open begins the record with what the caller's INVITE says.
-func (b *billing) open(env *Env, epoch ident.Epoch, caller *leg.Leg, target routing.Target, dialled string) {
+func (b *billing) open(env *Env, came wiretime.Time, epoch ident.Epoch, caller *leg.Leg, target routing.Target, dialled string) {
 	r := &b.Record
-	r.SIPCallID, r.Tenant, r.StartedAt = caller.CallID, caller.Party.Tenant, env.Now.UTC()
+	r.SIPCallID, r.Tenant, r.StartedAt = caller.CallID, caller.Party.Tenant, came.Earliest().UTC()
 	r.From, r.FromName = caller.Party.String(), caller.Party.ShownName()
 	r.To = cmp.Or(target.Number, target.Name, plainText(dialled))
 	r.Owners = []records.Owner{{Node: env.Node, Epoch: epoch, Since: r.StartedAt}}
@@ -124,10 +125,10 @@ func (b *billing) noteEnd(why routing.Failure) {
 }
 
 // openBill gives a leg that is about to leave its line in the record.
-func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
+func (b *billing) openBill(l *leg.Leg, endsCall bool, told wiretime.Time) {
 	if l.Place.Line = len(b.Record.Legs); l.Life.Answered() {
 		l.Place.EndsCall = endsCall
-		l.Life.Leave(now)
+		l.Life.Leave(told.Earliest())
 	}
 	if l.ID == callerLeg {
 		b.Record.Codec = codecOf(l)

@@ -10,6 +10,7 @@ import (
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/wiretime"
 )
 
 // bridge is the call as its legs see it. It implements leg.Call.
@@ -53,10 +54,11 @@ func (b bridge) AddLeg(state leg.State, party routing.Party, way path.Path) *leg
 	return b.s.addLeg(state, party, way)
 }
 
-func (b bridge) End(why routing.Failure, at time.Time) { b.s.end(why, at) }
+func (b bridge) End(why routing.Failure, now time.Time) { b.s.end(why, now) }
+func (b bridge) Cancelled(at wiretime.Time)             { b.s.endAt(routing.Cancelled, at) }
 
 // Departed lets only a transferor, or a target that is not connected yet, go without ending the call.
-func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
+func (b bridge) Departed(l *leg.Leg, why routing.Failure, at wiretime.Time) {
 	s := b.s
 	if s.Transfer != nil && s.Transfer.By == l.ID {
 		s.leave(l)
@@ -67,7 +69,7 @@ func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
 		transfers{s}.failed(routing.NoAnswer)
 		return
 	}
-	if why == routing.Completed && (transfers{s}).leftUnaware(l, at) {
+	if why == routing.Completed && (transfers{s}).leftUnaware(l, at.Earliest()) {
 		return
 	}
 	if why == routing.Completed && !s.Ended {
@@ -75,7 +77,7 @@ func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
 			why = cmp.Or(s.Script.Ending(), why)
 		}
 	}
-	s.end(why, at)
+	s.endAt(why, at)
 }
 
 func (b bridge) Progressed(l *leg.Leg, progress leg.Progress) { b.s.Hunt.progressed(b.s, l, progress) }

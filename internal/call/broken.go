@@ -78,7 +78,7 @@ func Rejection(env *Env, id ident.CallID, e Invited) Effects {
 	req, why, now := e.Request, routing.InternalError, env.Now.UTC()
 	record := &records.Record{
 		ID: id, SIPCallID: req.CallID().Value(), Tenant: e.Caller.Tenant, From: plainText(sip.User(req.From().Address)), To: plainText(sip.User(req.Recipient)),
-		StartedAt: now, EndedAt: now, Direction: "internal", Cause: why.Cause, Status: why.Status, Owners: []records.Owner{{Node: env.Node, Epoch: 1, Since: now}},
+		StartedAt: e.At.Earliest().UTC(), EndedAt: now, Direction: "internal", Cause: why.Cause, Status: why.Status, Owners: []records.Owner{{Node: env.Node, Epoch: 1, Since: now}},
 	}
 	if e.Caller.Trunk != "" {
 		record.Direction = "inbound"

@@ -26,6 +26,7 @@ import (
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/path"
 	"stayline/internal/call/script"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
@@ -90,6 +91,7 @@ type (
 		Request *sipgo.Request
 		Flow    sip.Flow
 		Caller  auth.Caller
+		At      wiretime.Time
 	}
 	// Received is any later message of the call, retransmissions of the first INVITE included.
 	Received leg.Received

@@ -12,6 +12,7 @@ import (
 
 	"stayline/internal/base/level"
 	"stayline/internal/call"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 )
@@ -66,7 +67,7 @@ func TestCarriersInviteIsTakenApartSafely(t *testing.T) {
 	body := "--b\r\nContent-Type: application/isup\r\n\r\n\x01\x02\r\n--b\r\nContent-Type: application/sdp\r\n\r\n" +
 		offer("198.51.100.2", "m=audio 4000 RTP/AVP 0\r\n") + "\r\n--b--\r\n"
 	invite := request(t, "INVITE", reception, "", "multipart/mixed; boundary=b", body)
-	w.feed(w.host("0123456789abcdef01234567", call.New("0123456789abcdef01234567")), call.Invited{Request: invite, Flow: carrier.Flow, Caller: carrier.caller})
+	w.feed(w.host("0123456789abcdef01234567", call.New("0123456789abcdef01234567")), call.Invited{At: wiretime.Arrival(w.now), Request: invite, Flow: carrier.Flow, Caller: carrier.caller})
 	b := w.rings(desk)
 	expect(w, "the callee's From", strings.Split(b.Invite.From().Value(), ";")[0], `"Eve  <sip:boss@acme.test>" <sip:aX@acme.test>`)
 	summary := w.calls()[0].machine.Summary()
@@ -78,7 +79,7 @@ func TestCallWithoutAnAnchorIsRefused(t *testing.T) {
 	machine := call.New("0123456789abcdef01234567")
 	invite := request(t, "INVITE", "101", "", "application/sdp", offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n"))
 	flow := sip.Flow{Local: address(1), Remote: netip.MustParseAddrPort("198.51.100.1:5070")}
-	asked := machine.Step(w.env(), call.Invited{Request: invite, Flow: flow, Caller: auth.Caller{Tenant: "acme", Extension: "100"}})
+	asked := machine.Step(w.env(), call.Invited{At: wiretime.Arrival(w.now), Request: invite, Flow: flow, Caller: auth.Caller{Tenant: "acme", Extension: "100"}})
 	effects := machine.Step(w.env(), call.Anchored{Leg: asked.Allocate[0].Leg, Err: errors.New("full")})
 	if effects.Record == nil || len(effects.Send) != 1 || !strings.HasPrefix(string(effects.Send[0].Data), "SIP/2.0 503") {
 		t.Errorf("%+v", effects)
@@ -90,7 +91,7 @@ func TestTwoEndsNeverShareAnAnchor(t *testing.T) {
 	desk, _ := w.phone("100"), w.carrier("first")
 	machine, anchor := call.New("0123456789abcdef01234567"), netip.AddrPortFrom(address(1).Addr(), 20000)
 	invite := request(t, "INVITE", outside, "", "application/sdp", offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n"))
-	machine.Step(w.env(), call.Invited{Request: invite, Flow: desk.Flow, Caller: desk.caller})
+	machine.Step(w.env(), call.Invited{At: wiretime.Arrival(w.now), Request: invite, Flow: desk.Flow, Caller: desk.caller})
 	machine.Step(w.env(), call.Anchored{Leg: 1, Anchor: anchor})
 	if effects := machine.Step(w.env(), call.Anchored{Leg: 2, Anchor: anchor}); len(effects.Allocate) != 1 || effects.Save {
 		t.Errorf("the callee was given the caller's anchor: %+v", effects)
@@ -126,7 +127,7 @@ func BenchmarkCall(b *testing.B) {
 			text := fmt.Sprintf("SIP/2.0 %s\r\n%sContent-Type: application/sdp\r\nContent-Length: %d\r\n\r\n%s", status, head, len(body), body)
 			return step(call.Received{Message: parse(b, text), Flow: carrier.Flow, At: env.Now})
 		}
-		step(call.Invited{Request: request(b, "INVITE", outside, "", "application/sdp", description), Flow: desk.Flow, Caller: desk.caller})
+		step(call.Invited{At: wiretime.Arrival(w.now), Request: request(b, "INVITE", outside, "", "application/sdp", description), Flow: desk.Flow, Caller: desk.caller})
 		step(call.Anchored{Leg: 1, Anchor: netip.AddrPortFrom(address(1).Addr(), 20000)})
 		step(call.Anchored{Leg: 2, Anchor: netip.AddrPortFrom(address(1).Addr(), 20002)})
 		invite := step(call.Counted{}).Send[0]

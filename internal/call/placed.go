@@ -29,7 +29,7 @@ func MayBeOrdered(dir directory.Directory, tenant, dialled string) bool {
 func (s *step) placed(o order.Order) {
 	tenant, _ := s.Directory.Tenant(o.Tenant)
 	caller := &leg.Leg{Party: routing.Party{Tenant: o.Tenant, Extension: o.Party}}
-	s.open(s.env, s.Epoch, caller, routing.Read(s.Directory, o.Tenant, o.To).Target, o.To)
+	s.open(s.env, s.Departure(), s.Epoch, caller, routing.Read(s.Directory, o.Tenant, o.To).Target, o.To)
 	s.Music, s.Placing = tenant.Music, &o
 	s.standIn(routing.Party{Tenant: o.Tenant, Number: s.Record.To})
 	s.startHunt(s.StandIn, routing.Devices(o.Tenant, o.Party), transferHops, nil)

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip/txn"
 )
 
@@ -251,19 +252,22 @@ func (s *step) addLeg(state leg.State, party routing.Party, way path.Path) *leg.
 	return l
 }
 
-// end starts to clear every leg. The call lasted until the given time, unless its legs' bills say less.
-func (s *step) end(why routing.Failure, at time.Time) {
+// end is endAt for a call that lasts until the messages of a step at the given time leave.
+func (s *step) end(why routing.Failure, now time.Time) { s.endAt(why, wiretime.Departure(now)) }
+
+// endAt starts to clear every leg. The call lasted until the given time, unless its legs' bills say less.
+func (s *step) endAt(why routing.Failure, at wiretime.Time) {
 	if s.Ended {
 		return
 	}
-	s.endBy(liveness.Exactly(at))
+	s.endBy(liveness.Exactly(at.Earliest()))
 	if s.Transfer != nil {
 		s.endWithTransferor(transfers{s}.cutShort())
 	}
 	s.Ended = true
 	s.Note(leg.LegsChanged)
-	if s.noteEnd(why); s.Record.HungUpBy == hungUpByServer && s.Transfer == nil && !s.GaveAway && why != routing.Vanished {
-		s.unsentEnd = at
+	if s.noteEnd(why); at.Unsent() && s.Record.HungUpBy == hungUpByServer && s.Transfer == nil && !s.GaveAway && why != routing.Vanished {
+		s.unsentEnd = at.Earliest()
 	}
 	for _, l := range s.Legs {
 		if l.In.Unanswered() {
@@ -285,7 +289,7 @@ func (s *step) leave(l *leg.Leg) {
 	if l.Contacted() {
 		s.NoteIf(l.Calling(), leg.LegsChanged) // An heir would repeat its INVITE, and so ring it again.
 		if !s.leavesUnlisted(l) {
-			s.openBill(l, s.Ended && l.State == leg.Up && paired, s.Now)
+			s.openBill(l, s.Ended && l.State == leg.Up && paired, s.Departure())
 			s.awaitAnswer(l)
 		}
 	}

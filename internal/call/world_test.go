@@ -19,6 +19,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/call/path"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -60,6 +61,8 @@ type world struct {
 	delayed func(data []byte) bool
 	// garble changes or, by returning nothing, loses the ends' messages.
 	garble func(data []byte) []byte
+	// backlog is how long each of them waits for its step.
+	backlog time.Duration
 	// portless refuses every anchor.
 	portless bool
 	// searchLost leaves every search for a ringing call unanswered.
@@ -306,7 +309,7 @@ func (w *world) arrive(e *end, flow sip.Flow, data []byte) {
 	switch first := req != nil && req.IsInvite() && !req.To().Params.Has("tag"); {
 	case h != nil:
 	case first && !w.gone[id]:
-		h, event = w.host(id, call.New(id)), call.Invited{Request: req, Flow: flow, Caller: e.caller}
+		h, event = w.host(id, call.New(id)), call.Invited{At: wiretime.Arrival(w.now), Request: req, Flow: flow, Caller: e.caller}
 	case first:
 		return
 	default:
@@ -319,6 +322,8 @@ func (w *world) arrive(e *end, flow sip.Flow, data []byte) {
 		if _, saved := w.stored[id]; !saved && h.id == id {
 			delete(w.hosted, id)
 		}
+	case w.backlog > 0:
+		w.after(w.backlog, func() { w.feed(h, event) })
 	case w.strikes(doubleMessage):
 		w.after(30*time.Millisecond, func() { w.arrive(e, flow, data) })
 		fallthrough

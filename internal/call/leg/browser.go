@@ -69,6 +69,6 @@ func (d *DTLS) take(s Side, news *media.Handshake) {
 		s.Audio.Learnt = media.Learnt{}
 		s.Note(Granted)
 	case !s.Call.Status().Emergency: // A silent call still tells the service who needs help.
-		s.Call.Departed(s.Leg, routing.AudioLost, s.Now)
+		s.Call.Departed(s.Leg, routing.AudioLost, s.Departure())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
@@ -36,6 +37,7 @@ type Inbox struct{ Side }
 
 // Take reports whether a message that the leg Claims was for its present dialog, or for one that replaces that.
 func (s Inbox) Take(e Received) bool {
+	s.Arrived = wiretime.Arrival(e.At)
 	if s.answersSizeProbe(e.Message) {
 		s.Out.oversize.probeAnswered(e.Message.CSeq().SeqNo)
 		return true
@@ -83,7 +85,7 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 			s.Life.Responded(res.CSeq().SeqNo)
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {
-			s.Life.Acknowledged(e.At)
+			s.Life.Acknowledged(s.Arrived)
 			s.Path.LastContact = e.Flow.Local
 		}
 	}
@@ -123,14 +125,14 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		if s.In != nil && s.In.Seq == req.CSeq().SeqNo && s.In.Seq+1 == s.NextRemote {
 			s.Life.AckCame(s.arrival(e))
 		}
-		s.In.acked(s.Side, req, e.At)
+		s.In.acked(s.Side, req)
 		return
 	}
 	server := s.wire().accept(req, e.Flow)
 	earlier, repeated := s.Replies.find(server.Seq)
 	switch {
 	case req.IsCancel():
-		s.In.cancelled(s.Side, server, e.At)
+		s.In.cancelled(s.Side, server)
 	case s.In != nil && s.In.Seq == server.Seq && req.IsInvite():
 		// The end may have found another way to us, when the first one failed.
 		s.In.Flow = server.Flow
@@ -227,9 +229,9 @@ func (s Inbox) hungUp(e Received) {
 	case s.Calling():
 		s.Call.Failed(s.Leg, routing.NoAnswer, false)
 	case s.State == Ringing:
-		s.Call.End(routing.Cancelled, e.At)
+		s.Call.Cancelled(s.Arrived)
 	case s.State == Up:
-		s.Call.Departed(s.Leg, routing.Completed, e.At)
+		s.Call.Departed(s.Leg, routing.Completed, s.Arrived)
 	}
 	s.Life.HungUp(s.arrival(e), s.Now)
 	if s.In != nil && s.In.Accepted() {

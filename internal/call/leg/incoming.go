@@ -273,14 +273,14 @@ func (in *Incoming) settleReinvite(s Side) {
 	in.Finish(s, sipgo.StatusOK)
 }
 
-func (in *Incoming) acked(s Side, req *sipgo.Request, at time.Time) {
+func (in *Incoming) acked(s Side, req *sipgo.Request) {
 	if in == nil || !in.Final() || in.Seq != req.CSeq().SeqNo {
 		return
 	}
 	s.In = nil
 	s.NoteIf(!s.Call.Status().Ended, Learnt)
 	if in.first() {
-		s.Life.Acknowledged(at)
+		s.Life.Acknowledged(s.Arrived)
 		s.Route().FindDevice() // Its INVITE may have come before its registration was stored.
 	} else if in.Accepted() {
 		s.Reinvite.Refusals = 0 // Its dialog is not stuck, whatever 491 is still on its way.
@@ -314,7 +314,7 @@ func (in *Incoming) pracked(s Side, req *sipgo.Request) Reply {
 	return Reply{Status: sipgo.StatusOK, Described: offer.Known()}
 }
 
-func (in *Incoming) cancelled(s Side, server txn.Server, at time.Time) {
+func (in *Incoming) cancelled(s Side, server txn.Server) {
 	if server.Status = sipgo.StatusOK; server.Seq >= s.NextRemote {
 		server.Status = sipgo.StatusCallTransactionDoesNotExists
 	}
@@ -324,7 +324,7 @@ func (in *Incoming) cancelled(s Side, server txn.Server, at time.Time) {
 	}
 	// A re-INVITE that waits for the peer runs to its end, since the peer may already have changed (RFC 6141 §3.8).
 	if pending && in.first() {
-		s.Call.End(routing.Cancelled, at)
+		s.Call.Cancelled(s.Arrived)
 	} else if in.first() && in.Seq == server.Seq {
 		if s.Unconfirmed() {
 			in.Withdrawn = true

@@ -15,6 +15,7 @@ import (
 	"stayline/internal/base/level"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/sdp"
@@ -38,7 +39,7 @@ func (r *rig) Far(*Leg) Far    { return r.peer.AsFar() }
 func (r *rig) Tell(*Leg, News) {}
 func (r *rig) CallerAnswered() {}
 
-func (r *rig) Departed(_ *Leg, why routing.Failure, _ time.Time) {
+func (r *rig) Departed(_ *Leg, why routing.Failure, _ wiretime.Time) {
 	r.left = why
 	r.side.Leave()
 }

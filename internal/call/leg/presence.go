@@ -103,7 +103,7 @@ func (s Presence) probed(res *sipgo.Response) {
 		echo = liveness.Unreached
 	}
 	s.NoteIf(s.Life.HoldsBye() && res.IsSuccess(), Witnessed) // Our BYE follows, after which an heir could not ask again.
-	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted, s.Now) && s.State != Clearing && !s.Reinvite.Wanted &&
+	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted, s.Arrived) && s.State != Clearing && !s.Reinvite.Wanted &&
 		(echo == liveness.Unknown || !s.askGently()) {
 		s.offers().want(0)
 	}
@@ -189,7 +189,7 @@ func (s Presence) callerDue() time.Time {
 
 // vanish clears an end that went without a BYE.
 func (s Presence) vanish() {
-	s.Call.Departed(s.Leg, routing.Vanished, s.Now)
+	s.Call.Departed(s.Leg, routing.Vanished, s.Departure())
 	s.Life.Vanished()
 }
 
@@ -197,9 +197,9 @@ func (s Presence) vanish() {
 // hung up, and its BYE was lost.
 func (s Presence) disowned() {
 	why := routing.Vanished
-	if s.Life.Missing() || s.Now.Sub(s.Life.Known()) < liveness.ProbeAfter {
+	if s.Life.Missing() || s.Arrived.Earliest().Sub(s.Life.Known()) < liveness.ProbeAfter {
 		why = routing.Completed
 	}
-	s.Call.Departed(s.Leg, why, s.Now)
-	s.Life.Disowned(s.Now)
+	s.Call.Departed(s.Leg, why, s.Arrived)
+	s.Life.Disowned(s.Arrived)
 }

@@ -191,7 +191,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
 	case r.Method == sipgo.BYE:
-		s.Life.Disowned(s.Now)
+		s.Life.Disowned(s.Arrived)
 		if r.early && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists {
 			// The 200 may yet begin its dialog. So that is repeated, and another BYE follows the ACK.
 			if s.NeedsBye = true; s.In.first() {

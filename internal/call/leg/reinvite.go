@@ -113,7 +113,7 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 	}
 	if res.StatusCode == sipgo.StatusRequestPending && s.listensUnbilled() && !s.In.Withdrawn && s.In.Flow.Remote == s.answeredBy.Remote {
 		// It has the dialog and hears us where the copies of our 200 go. Were it still waiting, it would have acknowledged one.
-		s.Life.Acknowledged(s.Now)
+		s.Life.Acknowledged(s.Arrived)
 	}
 	s.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
 	switch status := res.StatusCode; {
@@ -196,7 +196,7 @@ func (s offers) refused() {
 		if s.want(time.Second); s.Reinvite.Refusals >= 3 && s.Call.Status().Emergency {
 			s.want(txn.T2)
 		} else if s.Reinvite.Refusals >= 3 {
-			s.Call.Departed(s.Leg, routing.AudioLost, s.Now)
+			s.Call.Departed(s.Leg, routing.AudioLost, s.Departure())
 		}
 		return
 	}

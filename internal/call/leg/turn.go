@@ -11,6 +11,7 @@ import (
 
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -28,9 +29,11 @@ type Call interface {
 	RecordKey(l *Leg, on bool) bool
 	Legs() []*Leg
 	AddLeg(state State, party routing.Party, way path.Path) *Leg
-	// End clears every leg. Departed is for an end that was talking, and ends the call unless that can do without it.
-	End(why routing.Failure, at time.Time)
-	Departed(l *Leg, why routing.Failure, at time.Time)
+	// End clears every leg of our own accord, and Cancelled at the caller's wish. Departed is for an end that was talking,
+	// and ends the call unless that can do without it.
+	End(why routing.Failure, now time.Time)
+	Cancelled(at wiretime.Time)
+	Departed(l *Leg, why routing.Failure, at wiretime.Time)
 
 	// These tell what has become of our first INVITE. After Failed, Refused or Redial the leg is Clearing.
 	Progressed(l *Leg, progress Progress)
@@ -145,6 +148,8 @@ type Turn struct {
 	Call      Call
 	// FaultAt is the start of the outage of which the step's event tells, if it does.
 	FaultAt time.Time
+	// Arrived is set if the event is an end's message.
+	Arrived wiretime.Time
 	Effects
 
 	changes Change
@@ -158,6 +163,9 @@ type Turn struct {
 
 // On returns a leg as it acts in this turn.
 func (t *Turn) On(l *Leg) Side { return Side{l, t} }
+
+// Departure dates what the call does of its own accord in this turn.
+func (t *Turn) Departure() wiretime.Time { return wiretime.Departure(t.Now) }
 
 // Advertised returns one of our addresses as ends know it.
 func (t *Turn) Advertised(local netip.AddrPort) netip.AddrPort {

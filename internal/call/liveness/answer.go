@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip/txn"
 )
 
@@ -151,8 +152,8 @@ func (w *Watch) Sent(at time.Time) {
 }
 
 // Acknowledged takes a message that the end sends as soon as it has the answer: its ACK, or its 200 to a re-INVITE.
-func (e *Evidence) Acknowledged(at time.Time) {
-	if e.Answered() {
+func (e *Evidence) Acknowledged(came wiretime.Time) {
+	if at := came.Earliest(); e.Answered() {
 		lower(&e.Answer.Shown, at)
 		lower(&e.Answer.ackedAt, at)
 	}
@@ -164,7 +165,7 @@ func (e *Evidence) UsedDialog(a Arrival) {
 	if !e.Confirmed() && !a.Late && e.Touch() == InTouch && e.Back().Before(e.Answer.Given) && a.At.Sub(e.Answer.Given) > longestHoldUp {
 		a.At = e.Answer.Given
 	}
-	e.Acknowledged(a.At)
+	e.Acknowledged(wiretime.Arrival(a.At))
 }
 
 // heard takes what the end's anchor has had. A caller with early media talks to the callee from the answer on, whether or

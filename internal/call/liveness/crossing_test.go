@@ -1,6 +1,10 @@
 package liveness
 
-import "testing"
+import (
+	"testing"
+
+	"stayline/internal/call/wiretime"
+)
 
 func TestEndThatAcceptsOurByeAfterAnOutageMayHaveLeftInThat(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -18,7 +22,7 @@ func TestEndThatAcceptsOurByeAfterAnOutageMayHaveLeftInThat(t *testing.T) {
 		s.audio(12, c.back)
 		s.clear(c.back)
 		s.AskedLightly(1, at(c.back))
-		s.Probed(1, Declined, false, at(c.back))
+		s.Probed(1, Declined, false, wiretime.Arrival(at(c.back)))
 		s.Cleared()
 		if s.Inquire(at(c.back), ways); c.bye {
 			s.hungUp(Arrival{At: at(c.back + 3), Late: true})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/media"
 )
 
@@ -19,7 +20,7 @@ func TestCallerWithEarlyMediaIsBilledFromItsAckAfterAFault(t *testing.T) {
 		w.CallerAnswered(given, true)
 		w.Interrupt(Outage{back.Add(-14 * time.Second), back}, back)
 		w.Report(media.Report{At: given.Add(2 * time.Second), Heard: true, Began: 100 * time.Second, Listened: 110 * time.Second})
-		w.Acknowledged(given.Add(c.ack))
+		w.Acknowledged(wiretime.Arrival(given.Add(c.ack)))
 		if got := w.Start().Sub(given); got != c.want {
 			t.Errorf("%s: the bill starts after %v, not %v", name, got, c.want)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip/txn"
 )
 
@@ -31,7 +32,7 @@ const (
 
 // Probed takes the final response to OPTIONS, and reports whether a re-INVITE must decide if the end is there. One that
 // is due anyway always does.
-func (w *Watch) Probed(seq uint32, echo Echo, due bool, now time.Time) (reinvite bool) {
+func (w *Watch) Probed(seq uint32, echo Echo, due bool, came wiretime.Time) (reinvite bool) {
 	q, b := &w.probes.last, w.inquiry
 	if q.seq != seq { // An earlier owner asked.
 		return false
@@ -53,7 +54,7 @@ func (w *Watch) Probed(seq uint32, echo Echo, due bool, now time.Time) (reinvite
 	case b != nil && b.over:
 		b.over = false
 	case b != nil && (echo == Unknown || echo == Unreached):
-		w.Disowned(now)
+		w.Disowned(came)
 	case b != nil && !q.at.Before(w.Back()):
 		b.advance(clearing)
 	case b != nil:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/media"
 )
 
@@ -176,7 +177,7 @@ func TestDoubtSpansWhatNobodyWitnessed(t *testing.T) {
 		{"the same, with an anchor that listened throughout", 26, 26.15, stopAt26(time.Minute)},
 		{"the same, with one that was frozen", 26, 31, stopAt26(time.Second)},
 		{"the same, from an end that asked to hold as its audio stopped", 26, 31, func(s *story) { s.Requested(Arrival{At: at(26)}); stopAt26(time.Minute)(s) }},
-		{"no BYE, so that it may have gone before the fault", 5, 31, func(s *story) { s.answers(5); s.outage(20, 30); s.clear(31); s.Disowned(at(31)) }},
+		{"no BYE, so that it may have gone before the fault", 5, 31, func(s *story) { s.answers(5); s.outage(20, 30); s.clear(31); s.Disowned(wiretime.Arrival(at(31))) }},
 	} {
 		s := &story{Watch: &Watch{}}
 		s.CalleeAnswered(start)

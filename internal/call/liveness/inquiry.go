@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip/txn"
 )
 
@@ -239,12 +240,13 @@ func (w *Watch) Cleared() {
 }
 
 // Disowned notes, after Leave, that the end knows no such dialog, or that a proxy has refused our BYE in its place.
-func (w *Watch) Disowned(now time.Time) {
+func (w *Watch) Disowned(came wiretime.Time) {
 	q := w.inquiry
 	if q == nil {
 		return
 	}
-	if lower(&w.bye.disownedAt, now); w.Touch() == InTouch && !w.Rerouted {
+	lower(&w.GoneBy, came.Earliest())
+	if lower(&w.bye.disownedAt, came.Earliest()); w.Touch() == InTouch && !w.Rerouted {
 		w.Silence = Unwatched // No fault that follows says anything of when it went.
 		q.part(disowned, denied)
 	} else {

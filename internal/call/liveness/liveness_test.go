@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/media"
 	"stayline/internal/sip/txn"
 )
@@ -97,7 +98,7 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"its BYE, on a connection that has carried an answer since the outage", 25, func(s *story) {
 			s.outage(20, 21)
 			s.ask(21)
-			s.Probed(s.seq, Accepted, false, start)
+			s.Probed(s.seq, Accepted, false, wiretime.Arrival(start))
 			s.Leave(at(25))
 			s.hungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
 		}},
@@ -163,16 +164,16 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},
 		{"its own BYE, which ours crossed", 57, func(s *story) { s.clear(60); s.hungUp(Arrival{At: at(57)}) }},
-		{"a copy of its BYE after its 481", 60, func(s *story) { s.clear(60); s.Disowned(s.GoneBy); s.hungUp(Arrival{At: at(60.4)}) }},
+		{"a copy of its BYE after its 481", 60, func(s *story) { s.clear(60); s.Disowned(wiretime.Arrival(s.GoneBy)); s.hungUp(Arrival{At: at(60.4)}) }},
 		{"a late copy after its 481, for one that is known to pause", 58, func(s *story) {
 			s.audio(5, 6)
 			s.answers(6)
 			s.audio(58, 58.5)
 			s.clear(60)
-			s.Disowned(s.GoneBy)
+			s.Disowned(wiretime.Arrival(s.GoneBy))
 			s.hungUp(Arrival{At: at(61.5), Late: true})
 		}},
-		{"a 481 that no BYE explains", 31, func(s *story) { s.answers(31); s.clear(60); s.Disowned(s.GoneBy) }},
+		{"a 481 that no BYE explains", 31, func(s *story) { s.answers(31); s.clear(60); s.Disowned(wiretime.Arrival(s.GoneBy)) }},
 		{"a late BYE, silent since an outage", 20, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
 		{"a late BYE, heard in the outage", 26, func(s *story) { s.outage(20, 30); s.bye(31, true); s.audio(26, 31) }},
 		{"a BYE that a running server took in the outage", 24, func(s *story) { s.outage(20, 30); s.bye(24, false) }},
@@ -241,7 +242,7 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"a late BYE that the network has doubled, from an end that knew no dialog before it", 20, func(s *story) {
 			s.outage(20, 30)
 			s.Leave(at(30.1))
-			s.Disowned(s.GoneBy)
+			s.Disowned(wiretime.Arrival(s.GoneBy))
 			s.Inquire(at(30.1), Ways{Anchor: true})
 			s.hungUp(Arrival{At: at(31), Late: true})
 			s.again(31.5)
@@ -266,7 +267,7 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.audio(9, 9)
 			s.audio(10, 10.5)
 			s.clear(11.3)
-			s.Disowned(s.GoneBy)
+			s.Disowned(wiretime.Arrival(s.GoneBy))
 			s.hungUp(Arrival{At: at(11.7)})
 		}},
 		{"an answer to an earlier owner's request", 12, func(s *story) { s.ask(12); s.inherit(); s.Responded(s.seq); s.clear(60) }},
@@ -297,9 +298,9 @@ func TestCallerIsBilledFromTheFirstSignThatItHadTheAnswer(t *testing.T) {
 		from float64
 		tell func(s *story)
 	}{
-		{"a prompt ACK", 0, func(s *story) { s.Acknowledged(at(0.1)) }},
-		{"the ACK of a later copy", 1.25, func(s *story) { s.Acknowledged(at(1.5)) }},
-		{"an earlier ACK that another server had kept", 0, func(s *story) { s.Acknowledged(at(5)); s.Acknowledged(at(0.1)) }},
+		{"a prompt ACK", 0, func(s *story) { s.Acknowledged(wiretime.Arrival(at(0.1))) }},
+		{"the ACK of a later copy", 1.25, func(s *story) { s.Acknowledged(wiretime.Arrival(at(1.5))) }},
+		{"an earlier ACK that another server had kept", 0, func(s *story) { s.Acknowledged(wiretime.Arrival(at(5))); s.Acknowledged(wiretime.Arrival(at(0.1))) }},
 		{"audio that goes on from early media", 0, func(s *story) { s.Report(early) }},
 		{"the same after an outage", 7.75, func(s *story) { s.outage(0, 8); s.Report(early) }},
 		{"the same after a slow save", 3, func(s *story) { s.Sent(at(3)); s.Report(early) }},
@@ -384,7 +385,7 @@ func TestLocalPhoneThatItsLostOwnerFoundUnresponsiveNeedsNoReinvite(t *testing.T
 		s.ignoresReinvite(18)
 		s.inherit()
 		s.LeaveAlone(at(lost))
-		if s.ask(lost); s.Probed(s.seq, Accepted, false, start) != reinvite {
+		if s.ask(lost); s.Probed(s.seq, Accepted, false, wiretime.Arrival(start)) != reinvite {
 			t.Errorf("with the owner lost at %v s, it gets a re-INVITE: %t", lost, !reinvite)
 		}
 	}
@@ -398,7 +399,7 @@ func TestEndThatMayHaveAcceptedALostOwnersByeNeedSendNone(t *testing.T) {
 	s.inherit()
 	s.LoseOwner(Outage{at(19.8), at(21)})
 	s.Interrupt(Outage{at(19.8), at(21)}, at(21))
-	s.Disowned(s.GoneBy)
+	s.Disowned(wiretime.Arrival(s.GoneBy))
 	for now := at(21); !s.Inquire(now, ways).Settled; {
 		now = s.Deadline()
 	}
@@ -417,7 +418,7 @@ func TestSilentEndThatAcceptsOurByeAfterAFaultIsBilledUntilThatUnlessItsOwnFollo
 		for range 2 { // The second tests its stack.
 			s.Inquire(at(22), ways)
 			s.ask(22)
-			s.Probed(s.seq, Accepted, true, start)
+			s.Probed(s.seq, Accepted, true, wiretime.Arrival(start))
 			s.Cleared()
 		}
 		for now := at(22); !s.Inquire(now, ways).Settled; {
@@ -438,7 +439,7 @@ func TestAnswerToOptionsAndAudioBringAnEndBackInTouchInEitherOrder(t *testing.T)
 	s.audio(19, 19)
 	s.outage(20, 24)
 	s.ask(24)
-	s.Probed(s.seq, Accepted, false, start)
+	s.Probed(s.seq, Accepted, false, wiretime.Arrival(start))
 	s.audio(24.1, 24.1)
 	s.Leave(at(33))
 	s.hungUp(Arrival{At: at(33), Stream: true})

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/media"
 )
 
@@ -100,7 +101,7 @@ func TestEchoFromBeforeTheLossOfTouchCounts(t *testing.T) {
 	s := heldThroughOutage(21)
 	s.answers(22)
 	s.AskedLightly(9, at(40))
-	s.Probed(9, Accepted, false, at(40))
+	s.Probed(9, Accepted, false, wiretime.Arrival(at(40)))
 	s.Disconnect(at(41))
 	s.Leave(at(42))
 	if s.hungUp(Arrival{At: at(42), Stream: true, InOrder: true}); s.Bill().End.At.Before(at(40)) {
@@ -126,7 +127,7 @@ func TestEndThatKnowsNoDialogIsSavedAsGone(t *testing.T) {
 	s.answers(22)
 	s.clear(40)
 	s.TakeNews()
-	if s.Disowned(at(40)); !s.TakeNews().Save {
+	if s.Disowned(wiretime.Arrival(at(40))); !s.TakeNews().Save {
 		t.Error("an heir would bill it until our BYE")
 	}
 }
@@ -206,7 +207,7 @@ func TestLateReinviteShowsOnlyAnEndThatSendsNoBye(t *testing.T) {
 		s.AckCame(Arrival{At: at(61), Late: true})
 		s.inherit()
 		s.clear(62)
-		s.Disowned(at(62))
+		s.Disowned(wiretime.Arrival(at(62)))
 		for now := at(62); !s.Inquire(now, Ways{End: true, Direct: true}).Settled; {
 			if now = s.Deadline(); now.After(at(byeAt)) {
 				s.hungUp(Arrival{At: at(byeAt), Late: true})
@@ -259,7 +260,7 @@ func TestAudioBeforeACalleesAnswerShowsThatAShortLapseLostThat(t *testing.T) {
 func TestByeThatFollowsA481IsNoFirstCopy(t *testing.T) {
 	s := heldThroughOutage(21)
 	s.clear(24)
-	s.Disowned(at(24))
+	s.Disowned(wiretime.Arrival(at(24)))
 	if s.hungUp(Arrival{At: at(30)}); s.Bill().End.At.After(at(20)) {
 		t.Errorf("it is billed until %v", s.Bill().End.At.Sub(start))
 	}
@@ -273,11 +274,11 @@ func TestStopIsNoWitnessIfAHoldMayHaveTimedOutUnheard(t *testing.T) {
 		doubted bool
 		tell    func(s *story)
 	}{
-		{"it knows no dialog after a long outage", 60, true, func(s *story) { s.clear(60); s.Disowned(at(60)) }},
-		{"the same, though the other end left early", 60, true, func(s *story) { s.clear(40); s.Disowned(at(60)) }},
+		{"it knows no dialog after a long outage", 60, true, func(s *story) { s.clear(60); s.Disowned(wiretime.Arrival(at(60))) }},
+		{"the same, though the other end left early", 60, true, func(s *story) { s.clear(40); s.Disowned(wiretime.Arrival(at(60))) }},
 		{"its BYE follows a long outage", 60, true, func(s *story) { s.bye(60.5, true) }},
 		{"its connection outwaits a shorter one", 45, true, func(s *story) { s.byeOnConnection(70, Outage{at(20), at(45)}) }},
-		{"it knows no dialog before the timeout", 55, false, func(s *story) { s.clear(55); s.Disowned(at(55)) }},
+		{"it knows no dialog before the timeout", 55, false, func(s *story) { s.clear(55); s.Disowned(wiretime.Arrival(at(55))) }},
 		{"a server had its BYE before the timeout", 60, false, func(s *story) { s.bye(40, true) }},
 	} {
 		s := &story{Watch: new(NewWatch(start))}

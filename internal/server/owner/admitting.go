@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/admission"
 	"stayline/internal/server/callstore"
@@ -44,7 +45,12 @@ func (o *Owner) open(id ident.CallID, request *sipgo.Request, invite *peer.SIP, 
 		due = invite.At.Add(txn.Timeout)
 	}
 	c := &hosted{id: id, admitting: admitting{invite: invite, emergency: emergency}, locating: locating{request: request, exact: emergency}, near: invite.Near}
-	return o.create(c, call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller}, due)
+	return o.create(c, o.invited(request, invite), due)
+}
+
+// invited allows for a holder whose clock is ahead.
+func (o *Owner) invited(request *sipgo.Request, invite *peer.SIP) call.Invited {
+	return call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller, At: wiretime.Arrival(txn.Earliest(invite.At, o.Now()))}
 }
 
 // create begins every call, whatever its origin. It is given up unless the store has admitted it when it is due.

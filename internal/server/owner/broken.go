@@ -77,7 +77,7 @@ func (o *Owner) reject(c *hosted) {
 		return
 	}
 	st := step{call: c, saves: true}
-	invited := call.Invited{Request: c.invite.Message.(*sipgo.Request), Flow: c.invite.Flow, Caller: *c.invite.Caller}
+	invited := o.invited(c.invite.Message.(*sipgo.Request), c.invite)
 	if panics.Contain(panics.Call, o.Log, func() { st.effects = call.Rejection(o.env(c), c.id, invited) }) {
 		o.drop(c)
 		return

@@ -10,6 +10,6 @@
 
 **Fix.** The heir tries again every 5 ms while the ports are taken, 50 times for all of an address's connections together.
 
-**Test.** `TestAConnectionIsAdoptedFromAProcessThatIsStillDyingOnTheSameMachine`.
+**Test.** `TestAConnectionIsAdoptedFromAProcessThatIsStillDyingOnTheSameMachine`. On real processes, four of six kills reset a TCP phone without the fix, and none of six with it.
 
 **Cost.** On loopback, the heir of a frozen server gives its connections up a quarter of a second later.

@@ -109,7 +109,7 @@ func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
 			})
 		}
 	}
-	if t.outdoneAt = cmp.Or(t.outdoneAt, s.Now()); !elsewhere {
+	if t.outdoneAt = cmp.Or(t.outdoneAt, s.Now()); !elsewhere || !s.Service.Drawn(address.IP) { // No answer comes to one on its way.
 		t.outdoneAt = time.Time{}
 	} else if s.Now().Sub(t.outdoneAt) > ownersLag && s.Plan.Relief(address) != 0 {
 		return errNoCarrier

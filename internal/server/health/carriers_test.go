@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/base/level"
 	"stayline/internal/cluster"
+	"stayline/internal/server/part"
 	"stayline/internal/sip"
 )
 
@@ -51,6 +52,28 @@ func TestATrunksAddressMovesOnlyIfItsCarrierGoesOnAnsweringAnother(t *testing.T)
 		}
 		if len(o.givenUp) > 0 != c.moves {
 			t.Errorf("%s: it gave up %v", name, o.givenUp)
+		}
+	}
+}
+
+// travelling is a Service whose addresses have yet to arrive.
+type travelling struct{ drawn }
+
+func (travelling) Drawn(netip.Addr) bool { return false }
+
+func TestACarrierIsNotMissedAtAnAddressThatIsStillOnItsWay(t *testing.T) {
+	for service, moves := range map[Service]bool{drawn{}: true, travelling{}: false} {
+		cfg := ServingConfig{Service: service, Silence: func(netip.Addr) (time.Duration, int) { return 0, 0 }}
+		clock, refusals := serving(cluster.Address{Refusals: 1}, cfg, func(env *part.Env) {
+			other := env.View.Servers[2]
+			other.Reaches = []string{"main"}
+			env.View.Servers[2] = other
+			env.View.Trunks = map[string]cluster.Trunk{"main": {
+				IP: env.View.SortedAddresses()[0].IP, Hosts: []cluster.TrunkHost{{Remote: carrier.Remote, Answered: true, Health: cluster.HostDown}},
+			}}
+		})
+		if clock.Advance(2 * ownersLag); len(*refusals) > 0 != moves {
+			t.Errorf("%T: it gave up %d times", service, len(*refusals))
 		}
 	}
 }

@@ -10,4 +10,4 @@
 
 **Fix.** Its 5 s count from the arrival.
 
-**Test.** `TestACarrierIsNotMissedAtAnAddressThatIsStillOnItsWay`.
+**Test.** `TestACarrierIsNotMissedAtAnAddressThatIsStillOnItsWay`. The scenario then passed once with that seed, but it lost another server than before.

@@ -76,13 +76,17 @@ func (m *Machine) Arrived(at clock.Boot, last Outage) {
 	if m.in.heard = at; b.peer != flowing {
 		b.peer, b.released = flowing, at.Add(releaseTime)
 	}
-	switch {
+	switch inOutage := last.Lasts || last.From <= at && at.Add(OutageError) < last.To; {
 	case at < b.released:
-		b.waited = at.Sub(b.unserved)
-	case last.Lasts || last.From <= at && at.Add(OutageError) < last.To:
+		if b.waited = at.Sub(b.unserved); inOutage { // A further outage holds the rest back again.
+			b.since = at
+		}
+	case inOutage:
 		b.since, b.waited = at, 0
 	case b.since != 0 && b.since.Add(OutageError) >= last.From && at.Sub(last.To) < releaseTime:
-		b.waited = at.Sub(b.since)
+		if b.waited = at.Sub(b.since); b.since < b.released {
+			b.waited = max(b.waited, at.Sub(b.unserved))
+		}
 	default:
 		b.waited = 0
 	}

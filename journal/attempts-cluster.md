@@ -3,14 +3,21 @@
 | Fault | What was done | Result |
 |---|---|---|
 | SIP waits for ARP | A test on the kernel. The audit's seed was not repeated. | [Fixed](bugs/sip-waits-for-arp.md) |
-| A starved cluster loses calls | Three runs on two cores | [Open](bugs/starved-cluster-loses-calls.md) |
+| A starved cluster loses calls | Five runs on two cores, one with patient ends | [Open](bugs/starved-cluster-loses-calls.md) |
 | Resets after a long outage, and hints that do nothing for a busy connection | The audit, with `ss` on the phones' side | [Fixed](bugs/phone-whose-last-ack-was-lost-ignores-hints.md). [Other findings](bugs/long-outage-in-two-sites.md) stay open. |
 | A drain during a cut | Eight runs of its scenario | [Fixed](bugs/drain-during-cut-between-sites.md) |
 | A phone that gets no ICMP is unheard | Read | [Open](bugs/phone-unheard-after-outage.md); no further way was found |
 | Resets after a backup's blip | Not run | [Open](bugs/audit-findings-not-traced.md) |
 | A crash's heir is cut off from its phones alone | The virtual clock | [Fixed](bugs/heir-cut-from-phones-keeps-address.md) for addresses with phones on UDP |
 | Only a carrier's way is cut | The virtual clock | [Fixed](bugs/trunk-stays-with-server-cut-from-carrier.md) |
-| A real cut after a dark office; a silent carrier drains servers without phones | Read. Such a server has nobody else to ask, so it cannot tell that from a cut. | Not attempted |
+| A real cut after a dark office | `TestACutAfterAllEndsWereLostIsRelieved`: 18 stories with one call, and no real servers | It did not happen. |
+| A server that was cut off is tried with live calls | A shorter trial | [Open](bugs/cut-off-server-is-tried-with-live-calls.md) |
+| A cut from a few ends that ignore OPTIONS | A threshold of one end | [Open](bugs/cut-from-few-deaf-ends-goes-unnoticed.md) |
+| A shared fault or a second hang replaces nobody | Two looser limits | [Open](bugs/shared-fault-replaces-nobody.md) |
+| A crash resets a phone that is out of reach | A longer limit | [Open](bugs/crash-resets-phone-out-of-reach.md) |
+| Old INVITEs ring after two outages | The logs, and a test of the rule | [Fixed](bugs/old-invite-rings-after-two-outages.md) |
+| Two re-INVITEs after paired kills | The logs of the first pair | No bug there. The second victim had taken over the first one's calls 0.4 s before, so there were two takeovers, and the checker counted both against one kill. |
+| A silent carrier drains servers without phones | Read. Such a server has nobody else to ask, so it cannot tell that from a cut. | Not attempted |
 | A hung hook costs 28 s | Read. That is the default of 25 s for a move and 3.5 s more, and a slow cloud looks the same. `move_time` shortens it. | Unchanged |
 | `drain --site` skips a fenced server | Its script | [Fixed](bugs/operator-site-drain-skips-unreachable-server.md) |
 | Calls between two subnets stay silent | A test of the rule | [Fixed](bugs/unnamed-subnets-have-no-way-round.md) for sites without names. Lossy links and clusters whose members all run servers were not attempted. |

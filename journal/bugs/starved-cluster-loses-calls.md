@@ -33,4 +33,14 @@ Four servers with 120 calls shared two cores with their phones and with busy loo
 | 120 | 17 s | 99 | Both servers were members, of three, so the store had no majority. That run says nothing. |
 | 120, with separate members | 15 s | 50 | No healthy server was fenced. The losses that the judge printed were ends that hung up for silence, one on a server that no fault touched. The store took 7 to 8 s over each fence. Five bills were wrong, five records missing and six calls stuck. |
 
-No fix was tried. A run in which the ends do not count their own lateness as silence would be the next step.
+## With ends that wait out any silence
+
+The last of those was run twice more, on one seed. With the usual patience it lost 30 calls. With `patience_s: [200, 210]` it lost 3 of 190. So most losses are ends that hang up for silence.
+Not all of that silence is the lab's own: in the run with 30 losses, two fences came about 9 s after their faults, and in the other the one that the judge timed took 2.3 s.
+
+The cluster hung up none of the three first, but it failed each of them. All were on a server that was stopped before its drain had ended, and the judge counted its fence as false.
+
+- Two phones on TLS answered a re-INVITE 4.5 s before that stop, got no ACK, and hung up 32 s later. Their addresses' connections were adopted, but no request of an heir reached them, and they reconnected only 30 to 40 s later. Why those connections carried nothing was not found.
+- One phone's session timer ran out 22 s after that stop. The heir's re-INVITE had reached only the other end by then.
+
+No fix was tried. An heir repeats an ACK only just before its own re-INVITE or BYE, so whatever delays those delays the ACK too; sending it at the claim is worth a try.

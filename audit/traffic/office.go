@@ -37,6 +37,9 @@ const (
 	groupSize    = 3
 )
 
+// groupRings is for how many seconds the group rings before its mailbox answers.
+const groupRings = 120
+
 // recordedTenant has all its calls recorded.
 const recordedTenant = 1
 
@@ -115,7 +118,7 @@ func (o *office) furnish(t *tenant, dir string) (services string, public []strin
 	line("  - {extension: %q, greeting: %q, keys: {%q: %q}, retries: 5}", firstMenu, file(history.FirstMenu, greeting), menuKey, secondMenu)
 	line("  - {extension: %q, greeting: %q, dial_extensions: true, retries: 5}", secondMenu, file(history.SecondMenu, greeting))
 	line("  - {extension: %q, greeting: %q, no_input: \"voicemail:%s\"}", mailbox, file(history.FirstVoice, 1), group)
-	line("groups: [{extension: %q, members: [%s], ring_s: 120, voicemail: {max_messages: 1000}}]", group, extensions(o.members()))
+	line("groups: [{extension: %q, members: [%s], ring_s: %d, voicemail: {max_messages: 1000}}]", group, extensions(o.members()), groupRings)
 	line("queues: [{extension: %q, agents: [%s], ring_s: 120}]", queue, extensions(t.phones[:agentCount]))
 	public = []string{firstMenu, group, mailbox, queue}
 	var slots []string

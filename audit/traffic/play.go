@@ -50,7 +50,8 @@ type call struct {
 	from, uri      string
 	caller, callee *agent.Agent
 	rings          <-chan *agent.Leg
-	tone           history.Tone // what the caller hums, unless 0
+	mayRing        []<-chan *agent.Leg // each phone of a service
+	tone           history.Tone        // what the caller hums, unless 0
 	// a is the caller's leg, and b its present peer.
 	a, b    *agent.Leg
 	settled <-chan struct{}

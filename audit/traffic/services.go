@@ -13,6 +13,9 @@ import (
 // glance is how often a party looks whether what it waits for has happened.
 const glance = 10 * time.Millisecond
 
+// menuTries is how many greetings a caller answers.
+const menuTries = 8
+
 var serviceScripts = []script{
 	{history.RingScript, 12, (*play).ringLong},
 	{history.RingScript, 5, atDesk((*play).pickUp)},
@@ -61,10 +64,14 @@ func (p *play) fromStaff(extension string) *call {
 // toService is a call to a service from the office or from outside, for which those phones may ring. rung looks whether one does.
 func (p *play) toService(extension string, phones ...*agent.Agent) (c *call, rung func() bool) {
 	var rings []<-chan *agent.Leg
+	within := 2 * clearing
+	if extension == firstMenu { // its phones would otherwise take it for the caller's next call
+		within += menuTries * clearing
+	}
 	expect := func() bool {
 		rings = nil
 		for _, phone := range phones {
-			rings = append(rings, phone.Expect(c.from, c.ID, 2*clearing))
+			rings = append(rings, phone.Expect(c.from, c.ID, within))
 			if slices.Contains(rings, nil) {
 				return false
 			}
@@ -77,6 +84,7 @@ func (p *play) toService(extension string, phones ...*agent.Agent) (c *call, run
 		expect()
 	}
 	p.random.Shuffle(len(rings), func(i, j int) { rings[i], rings[j] = rings[j], rings[i] })
+	c.mayRing = rings
 	return c, func() bool {
 		for _, ring := range rings {
 			if c.b == nil && len(ring) > 0 {
@@ -100,10 +108,31 @@ func (p *play) putThrough(c *call, longest time.Duration) {
 	c.b.Answer()
 	if c.granted(from, "a phone that rings on", c.b.Seen().Answered != 0) {
 		p.await(c, clearing, func() bool { return c.b.Acknowledged() || c.b.Seen().Ending != "" })
-		p.talk(c, longest)
+		if c.b.Seen().Ending == history.TimedOut {
+			p.outlastCallee(c)
+		} else {
+			p.talk(c, longest)
+		}
 	} else {
 		c.b = nil
 	}
+}
+
+// outlastCallee follows a caller whose callee has given up waiting for its ACK. The cluster either takes that answer and
+// clears the caller, or lets the other phones ring on. A caller that has neither is abandoned.
+func (p *play) outlastCallee(c *call) {
+	c.b = nil
+	if !p.await(c, clearing, func() bool { return c.a.Seen().Ending != "" }) && !c.othersRing() {
+		c.a.HangUp(history.Abandoned)
+	}
+	if seen := c.a.Seen(); seen.Ending != "" {
+		c.Over = seen.To
+	}
+}
+
+// othersRing reports whether a phone of the service that has not been answered still rings.
+func (c *call) othersRing() bool {
+	return slices.ContainsFunc(c.mayRing, func(ring <-chan *agent.Leg) bool { return len(ring) > 0 && (<-ring).Seen().Ending == "" })
 }
 
 // ringLong lets a phone or a group ring for long enough to meet a fault.
@@ -120,6 +149,8 @@ func (p *play) ringLong() {
 	defer p.finish(c)
 	if p.dial(c) && p.await(c, clearing, rung) && p.accept(c, 6*ringing) {
 		p.talk(c, p.Talk/2)
+	} else if c.Over != 0 && c.Over-c.b.Seen().From > groupRings { // the others have rung on, and the mailbox has answered
+		c.Over, c.b = 0, nil
 	}
 }
 
@@ -131,7 +162,7 @@ func (p *play) menu() {
 		return
 	}
 	from := history.Now()
-	for range 8 {
+	for range menuTries {
 		var heard history.Tones
 		p.pause(moment)
 		c.a.Heard()
@@ -240,7 +271,9 @@ func (p *play) pickUp(desk *agent.Agent) {
 	}
 	p.pause(3 * ringing)
 	if from := history.Now(); p.take(c, "**"+desk.User) {
-		if <-c.settled; c.granted(from, "the answer of the phone that picked it up", c.a.Seen().Answered != 0) {
+		if <-c.settled; c.a.Seen().Ending == history.TimedOut { // the caller had given up, which outcomes judges
+			c.b.HangUp(history.HungUp)
+		} else if c.granted(from, "the answer of the phone that picked it up", c.a.Seen().Answered != 0) {
 			p.talk(c, p.Talk/2)
 		}
 	}

@@ -19,10 +19,29 @@ It failed later, on an overloaded machine, after a cut between the sites: the cl
 
 ## The resets, traced
 
-[The resets are fixed](phone-whose-last-ack-was-lost-ignores-hints.md). With `--faults long-outage` alone, five outages broke seven connections and two lamps before, and none afterwards. That run still fails, for reasons that were not traced:
+[The resets are fixed](phone-whose-last-ack-was-lost-ignores-hints.md). With `--faults long-outage` alone, five outages broke seven connections and two lamps before, and none afterwards. That run still failed:
 
 - Five calls through a menu were billed 5 to 75 s beyond the audit's count, and two of those callers were never cleared. Both showed before the fix too.
 - Two callers whose callees were gone before the answer stayed connected, and were billed for 75 s. That showed in both runs after the fix, and not in the two before it. In the one that was read, the cluster answered as a ring group's time ran out, so the audit may misjudge an overflow.
 - The caller of one call that was picked up waited for its answer.
 
 An earlier run, on overloaded cores, also had one callee hung up just after an outage in which it had answered.
+
+## The bills, traced
+
+The three findings in that list were the audit's own. In all seven bills a callee had answered in an outage, and had given up for want of its ACK.
+
+| Calls | What happened | What the audit does now |
+|---|---|---|
+| Five through a menu | The script went on to talk with the callee that had gone, and dated the call's end from a hang-up that sent nothing. Three callers were cleared after the outage, and for two the group's other phones rang on. | The caller must be cleared, or another phone must still ring. The end is the caller's real one. |
+| Two to a group | The others rang on for 120 s, and then the group's mailbox answered. | Such a caller hangs up, and its bill is checked like any other. |
+| The pickup | The caller's INVITE had timed out before the pickup. | It expects no answer then. |
+
+An overloaded run showed a fourth flaw. A caller spent 207 s in a menu, so the group's phones took it for the same caller's next call, and the audit reported crossed audio and double INVITEs. They now expect a menu's call for as long as it can take.
+That run also had 15 short bills, of which four were read: three had a doubt that covered them, and one was 2 s short without any.
+
+One run since, with six outages and 1,624 calls, had no wrong length. It shared its cores with builds, and still failed on these, none of which was traced:
+
+- A browser's connection carried nothing after an outage, and broke about 50 s later.
+- A carrier heard a supervisor's whisper.
+- Two queues' waits were flagged, two bills had a needless doubt, and one more lamp was stale.

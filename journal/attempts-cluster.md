@@ -15,6 +15,9 @@
 | A cut from a few ends that ignore OPTIONS | A threshold of one end | [Open](bugs/cut-from-few-deaf-ends-goes-unnoticed.md) |
 | A shared fault or a second hang replaces nobody | Two looser limits | [Open](bugs/shared-fault-replaces-nobody.md) |
 | A crash resets a phone that is out of reach | A longer limit | [Open](bugs/crash-resets-phone-out-of-reach.md) |
+| An early announcement that no fence follows | Leaving it out | [Open](bugs/early-announcement-without-a-fence.md) |
+| A slow reader loses its queued messages in a drain | A longer wait | [Open](bugs/slow-reader-loses-messages-in-drain.md) |
+| Menus' and groups' bills after a long outage | The audit's history, and two more runs | [The audit was wrong](bugs/long-outage-in-two-sites.md#the-bills-traced) |
 | Old INVITEs ring after two outages | The logs, and a test of the rule | [Fixed](bugs/old-invite-rings-after-two-outages.md) |
 | Two re-INVITEs after paired kills | The logs of the first pair | No bug there. The second victim had taken over the first one's calls 0.4 s before, so there were two takeovers, and the checker counted both against one kill. |
 | A silent carrier drains servers without phones | Read. Such a server has nobody else to ask, so it cannot tell that from a cut. | Not attempted |
@@ -28,5 +31,4 @@
 | A drain between subnets waits for no ringing call | Read | `wouldCut` already asks `Leaving` |
 | `stranded`, `mayGoUnheard`, `watchUnsaved` and the lamps' interval ask only whether an address is fixed | Read; they still do | Not attempted |
 
-These were not reached: a lone server beyond a cut that is fenced again and again; the collapse of a hundred servers; the old boot storms' records and calls; an early announcement that no fence follows;
-supervisors' gaps in a drain; the gaps and stale packets of large sites' drains; lamps around a site's loss; an address that changes its home; a false fence with `fixed`; and BGP after a majority's freeze.
+These were not reached: a lone server beyond a cut that is fenced again and again; the collapse of a hundred servers; the old boot storms' records and calls;supervisors' gaps in a drain; the gaps and stale packets of large sites' drains; lamps around a site's loss; an address that changes its home; a false fence with `fixed`; and BGP after a majority's freeze.

@@ -111,7 +111,7 @@ func (s *step) callbackFailed(why routing.Failure) {
 func (p *scripted) leaveCallback(s *step) {
 	switch {
 	case s.owedCallback() == nil:
-	case s.Ended && !s.GaveAway: // Else another call goes on dialling the caller.
+	case s.Ended:
 		s.Record.Queues = nil
 	case p.Doing() == script.Dials:
 		s.calledBack()

@@ -134,3 +134,35 @@ func TestAPhoneThatWasToldOfATransferIntoARoomIsRungBackIfThatFails(t *testing.T
 		})
 	}
 }
+
+func TestACallbackThatFailsWhileItIsHandedOnKeepsItsPlace(t *testing.T) {
+	scripted(t, func(w *world) {
+		agent, taken, customer := w.dialsBack()
+		w.carrier("second").Off = true
+		consultation, colleague := w.connect(agent, "102", w.phone("102"))
+		consultation.TransferTo(taken)
+		w.wait(time.Second)
+		customer.Refuse(503, "")
+		w.wait(time.Minute)
+		expect(w, "the tickets", len(w.tickets()), 1)
+		expect(w, "the count", w.countOf(records.CalledBack), 0)
+		w.talks(consultation, colleague)
+	})
+}
+
+func TestACallerWhoResumesDuringTheOthersHoldHearsTheAnnouncement(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withMenus(func(t *directory.Tenant) { t.Record, t.AnnounceRecording = directory.RecordAlways, true })
+		desk, customer := w.phone("100"), w.carrier("second").Dial(reception)
+		b := w.rings(desk)
+		b.Answer()
+		w.wait(100 * time.Millisecond)
+		customer.Hold(true)
+		w.wait(5 * time.Second)
+		b.Hold(true)
+		w.wait(time.Second)
+		held := w.specOf(customer).Prompt
+		customer.Hold(false)
+		w.await("an order that starts it anew", func() bool { prompt := w.specOf(customer).Prompt; return prompt.Number != 0 && prompt != held })
+	})
+}

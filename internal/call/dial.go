@@ -54,6 +54,8 @@ type dialler struct {
 	hasRefusal bool
 	// doubtsCaller says that nobody else is rung while the caller is asked whether it still waits.
 	doubtsCaller bool
+	// outlasted stays set afterwards. Some phones accept the question although they have hung up, so no carrier is called for it.
+	outlasted bool
 }
 
 func (s *step) startHunt(waiting *leg.Leg, target routing.Target, hops int, diversions []string) {
@@ -220,6 +222,11 @@ func (d *dialler) prepareInvites(s *step) {
 	d.askSignatures(s)
 	waiting := s.leg(d.For)
 	if d.doubtsCaller = d.doubtsCaller && waiting.AskedIfWaiting() && !s.outlastsOutages(); d.doubtsCaller {
+		return
+	}
+	billed := func(l *leg.Leg) bool { return l.State == leg.Preparing && l.Trunk != "" && !l.Place.Emergency }
+	if d.outlasted && awaitsAnswer(waiting) && !s.outlastsOutages() && s.findLeg(billed) != nil {
+		s.end(routing.ServerLost, s.Now)
 		return
 	}
 	unready := func(l *leg.Leg) bool { return l.State == leg.Preparing && !l.Audio.Anchor.IsValid() }

@@ -122,6 +122,7 @@ func (s faults) askWhoWaits() {
 		return
 	}
 	s.Hunt.Progress, s.Hunt.doubtsCaller = cmp.Or(s.Hunt.Progress, sipgo.StatusRinging), true // The question needs an early dialog.
+	s.Hunt.outlasted = true
 	for _, l := range s.Legs {
 		if awaitsAnswer(l) {
 			l.In.Connection = leg.Severed
@@ -205,7 +206,11 @@ func (s faults) resumed(e Resumed) {
 		}
 	}
 	forgotten := s.Now.Sub(e.Since) > callerWaits
-	if forgotten && !s.answered() && !s.mayOutlast(isProceeding) {
+	rings := isProceeding
+	if s.Epoch > 1 { // No save has a callee's response.
+		rings = isInvited
+	}
+	if forgotten && !s.answered() && !s.mayOutlast(rings) {
 		s.end(routing.ServerLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
 	} else if forgotten {
 		s.askWhoWaits()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
 )
 
 func TestACallRingsOnThroughALongOutage(t *testing.T) {
@@ -49,5 +50,33 @@ func TestACalleeWhoseAnswerAnOutageHoldsUpHasItSoonAfterwards(t *testing.T) {
 		expect(w, "that the callee has an answer", b.Server.Anchor.IsValid(), false)
 		w.wait(5 * time.Second)
 		expect(w, "that they talk", w.hears(a, b) && w.hears(b, a), true)
+	})
+}
+
+// Some phones accept the question although they have hung up.
+func TestNoOutsideNumberIsDialledForACallThatRangThroughALongOutage(t *testing.T) {
+	throughEachOutage(t, func(w *world, stop func(time.Duration)) {
+		w.provision(func(f *directory.File) { f.Tenants[0].Phones[1].Forward = &directory.Forward{NoAnswer: outside} })
+		out, a := w.carrier("first"), w.phone("100").Dial("101")
+		w.rings(w.phone("101"))
+		w.wait(time.Second)
+		stop(40 * time.Second)
+		w.wait(4 * time.Minute)
+		expect(w, "the carrier's calls", len(out.Calls), 0)
+		w.refused(a, 503, "server_lost")
+	})
+}
+
+func TestACallRingsOnThroughALongOutageThatBeginsInItsTakeover(t *testing.T) {
+	scripted(t, func(w *world) {
+		callee, a := w.phone("101"), w.phone("100").Dial("101")
+		b := w.rings(callee)
+		w.wait(time.Second)
+		w.crash(gap)
+		w.wait(gap + time.Millisecond)
+		w.suspend(32 * time.Second)
+		w.wait(36 * time.Second)
+		b.Answer()
+		w.talks(a, b)
 	})
 }

@@ -262,7 +262,7 @@ func (rs *recorders) track(l *leg.Leg, spec *media.Spec) {
 
 func (rs *recorders) announce(l *leg.Leg, spec *media.Spec) {
 	for _, r := range *rs {
-		if slices.Contains(r.Untold[:], l.ID) && spec.Prompt.Number == 0 {
+		if slices.Contains(r.Untold[:], l.ID) && spec.Prompt.Number == 0 && !l.Session.Holding {
 			spec.Prompt, spec.Codecs = r.Notice, l.PlayerCodecs()
 		}
 	}

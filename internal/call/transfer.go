@@ -292,7 +292,7 @@ func (s transfers) join(o transfers) {
 		s.failed(noSuchCall)
 		return
 	}
-	if s.inDoubt(s.Now) {
+	if s.inDoubt(s.Now) || o.owedCallback() != nil { // Only its own call can put a call-back that fails back in its place.
 		t.Other = o.Record.ID
 		t.PutOffJoin(s.Now)
 		return

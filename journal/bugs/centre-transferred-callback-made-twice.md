@@ -8,8 +8,6 @@
 
 **Cause.** The transfer ended the call that owed the call-back, which left the ticket in its place.
 
-**Fix.** Handing it on gives the ticket up.
+**Fix.** The transfer waits until the call-back rings. The first fix gave the ticket up at once, which [lost it if the carrier then failed](centre-transferred-callback-lost.md).
 
 **Test.** `TestACallbackThatIsHandedOnBeforeItRingsIsMade`. [The script](../../test/repro/centre-transferred-callback-made-twice) has the steps.
-
-**Cost.** If the carrier then fails the call, the call-back is not made again.

@@ -127,7 +127,8 @@ var costly = strings.Fields(`
 	+49900 +49137 +49118 +35315 +6119 +64900`)
 
 // ordinary matches the numbers that only begin like costly ones: those of Reading and Dublin, and Spain's free ones.
-var ordinary = regexp.MustCompile(`^\+(?:44118\d{7}|35315\d{6}|34900\d{6})$`)
+// It also has the cheap service lines of Britain and France, which libphonenumber calls premium.
+var ordinary = regexp.MustCompile(`^\+(?:44118\d{7}|35315\d{6}|34900\d{6}|4484\d{8}|338[12]\d{7})$`)
 
 func barred(tenant directory.Tenant, number string) bool {
 	starts := func(prefix string) bool { return strings.HasPrefix(number, prefix) }
@@ -138,8 +139,10 @@ func barred(tenant directory.Tenant, number string) bool {
 	switch {
 	case !starts(home):
 		return true
-	case slices.ContainsFunc(costly, func(prefix string) bool { return strings.HasPrefix(prefix, home) }):
-		return slices.ContainsFunc(costly, starts) && !ordinary.MatchString(number)
+	case ordinary.MatchString(number):
+		return false
+	case slices.ContainsFunc(costly, starts):
+		return true
 	}
 	parsed, err := phonenumbers.Parse(number, "")
 	return err == nil && phonenumbers.GetNumberType(parsed) == phonenumbers.PREMIUM_RATE

@@ -122,7 +122,7 @@ Most interop tests with cases ran one after another. Side by side, twelve at a t
 
 CI once failed two cases of `TestMenusAndVoicemailGoOnThroughFaults`, and kept only part of one case's logs. Under load the case with SRTP failed again, once in six runs: the restarted server became steady after 21 s in place of 10, so its address went home in the middle of a PIN, and the mailbox rightly asked again. The test now waits for that move, as it does before its other entries.
 
-That does not explain the other case, whose keys came by INFO and whose address had gone home 5 s earlier. It passed five runs with the entry shifted around the move. A phone that stalls for 2 s between keys would fail in that way, and the phones wrote to a shared disk, so their files are now in memory. This second cause is a guess.
+That does not explain the other case, whose keys came by INFO and whose address had gone home 5 s earlier. It passed five runs with the entry shifted around the move. A phone that stalls for 2 s between keys would fail in that way, and the phones wrote to a shared disk, so their files are now in memory. That guess was near: a stall of 400 ms [is enough](bugs/interop-linphone-holds-keys-back.md).
 
 ## Checks that could not fail, after ca0c8924
 

@@ -3,6 +3,7 @@ package interop
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,9 +55,25 @@ func (p *phone) enters(keys, signal string) {
 	p.after(func() { p.presses(keys) }, signal)
 }
 
+// pressesDuring sends keys slowly, while something else happens.
+func (p *phone) pressesDuring(keys string, act func()) {
+	const pause = 1800 * time.Millisecond
+	var typing sync.WaitGroup
+	defer typing.Wait()
+	p.presses(keys[:1])
+	typing.Go(func() {
+		for _, key := range keys[1:] {
+			time.Sleep(pause - p.keyTime)
+			p.presses(string(key))
+		}
+	})
+	act()
+}
+
 // settled waits for the struck server and its addresses to return, and for the doubt that their moves cast on keys to pass.
 func (s *site) settled() {
 	s.whole()
+	defer s.showTroubles()
 	within(s.t, time.Minute, "the addresses are home", func() bool {
 		status, err := s.api.Status(s.t.Context())
 		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return len(n.Addresses) != len(status.Nodes[0].Addresses) })
@@ -73,7 +90,8 @@ func restart(s *site, host network.Host) {
 // Each phone meets each fault in a menu, in a message and in its mailbox.
 func TestMenusAndVoicemailGoOnThroughFaults(t *testing.T) {
 	t.Parallel()
-	faults := []fault{kill, freeze, restart}
+	const restarts = 2
+	faults := []fault{kill, freeze, restarts: restart}
 	for i, c := range []struct {
 		name  string
 		model *model
@@ -89,7 +107,7 @@ func TestMenusAndVoicemailGoOnThroughFaults(t *testing.T) {
 			s := newSite(t, config.ModeARP)
 			ann, bob := s.newPhone(c.model, c.setup), s.newPhone(baresip, setup{server: 1})
 			s.addMenus()
-			s.goThroughMenus(ann, bob, faults[i%3])
+			s.goThroughMenus(ann, bob, faults[i%3], i%3 == restarts)
 			s.leaveMessages(ann, faults[(i+1)%3])
 			s.hearMessages(ann, faults[(i+2)%3])
 			takeovers := 0
@@ -105,15 +123,28 @@ func TestMenusAndVoicemailGoOnThroughFaults(t *testing.T) {
 	}
 }
 
-func (s *site) goThroughMenus(ann, bob *phone, strike fault) {
+func (s *site) goThroughMenus(ann, bob *phone, strike fault, drains bool) {
 	ann.dials("500", "main")
 	ann.enters("2", "sales")
-	ann.presses("10")
-	s.takeOver(strike)
-	if ann.Info { // No key by INFO is lost.
-		ann.presses("1")
+	askedAgain := false
+	if drains { // The entry may stay whole, so its pauses must be short however long the drain takes.
+		hears := ann.hearing()
+		ann.pressesDuring("101", func() { s.takeOver(strike) })
+		// It is in doubt if the move lost a packet, or the kill came before the old holder's last report.
+		eventually(s.t, "the entry is taken whole or asked for again", func() bool {
+			askedAgain = hears(tone(signals["enter_again"]))
+			return askedAgain || strings.Contains(string(bob.log()), bob.ringing)
+		})
 	} else {
-		ann.enters("1", "enter_again")
+		ann.presses("10")
+		s.takeOver(strike)
+		if askedAgain = !ann.Info; askedAgain { // No key by INFO is lost.
+			ann.enters("1", "enter_again")
+		} else {
+			ann.presses("1")
+		}
+	}
+	if askedAgain {
 		ann.listen()(tone(signals["sales"]), "the same menu")
 		s.settled()
 		ann.presses("101")

@@ -1,8 +1,12 @@
 package interop
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -10,9 +14,12 @@ import (
 	"strconv"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
 )
 
 // tones tell the phones apart. They lie above the music on hold.
@@ -31,11 +38,26 @@ var baresip = &model{
 	start: func(p *phone) {
 		p.render("config", "baresip.conf", p)
 		p.render("accounts", "baresip.accounts", p)
+		if p.Provisioned != "" {
+			defer p.withholdAccount()()
+		}
 		p.run("baresip", "-f", p.Dir)
 	},
 	dial: "/dial %s", answer: "/accept", hangUp: "/hangup", hold: "/hold", resume: "/resume", transfer: "/transfer %s",
 	ringing: `Incoming call`, held: `call: hold`, connected: `Call established`, ended: `terminated \(duration`,
 	heard: "dump-*-dec.wav", keyTime: 400 * time.Millisecond,
+}
+
+// withholdAccount returns the way to give baresip its account once it runs. Version 1.0 subscribes to its mailbox in an
+// endless loop if it has registered before a timer that it sets as it starts.
+func (p *phone) withholdAccount() (give func()) {
+	account, err := os.ReadFile(p.path("accounts"))
+	nettest.Must(p.t, errors.Join(err, os.Truncate(p.path("accounts"), 0)))
+	return func() {
+		p.expect("baresip is ready")
+		time.Sleep(100 * time.Millisecond)
+		p.say("/uanew %s", bytes.TrimSpace(account))
+	}
 }
 
 var linphone = &model{
@@ -172,7 +194,16 @@ func (p *phone) listen() func(wanted sound, what string) {
 	if p.dumpEnded {
 		return func(sound, string) { p.receivesAudio() }
 	}
-	passed := map[string]int{}
+	hears := p.hearing()
+	return func(wanted sound, what string) {
+		p.t.Helper()
+		eventually(p.t, fmt.Sprintf("%s hears %s", p.Extension, what), func() bool { return hears(wanted) })
+	}
+}
+
+// hearing returns a check for one second of a sound, in what the phone records from now on or since the check last held.
+func (p *phone) hearing() func(wanted sound) bool {
+	passed, heard := map[string]int{}, 0
 	each := func(use func(fresh []byte)) {
 		files, _ := filepath.Glob(p.path(p.heard))
 		for _, file := range files {
@@ -187,19 +218,19 @@ func (p *phone) listen() func(wanted sound, what string) {
 		}
 	}
 	each(func([]byte) {})
-	return func(wanted sound, what string) {
-		p.t.Helper()
-		heard := 0
-		eventually(p.t, fmt.Sprintf("%s hears %s", p.Extension, what), func() bool {
-			each(func(fresh []byte) {
-				for frame := range slices.Chunk(fresh, frameBytes) {
-					if wanted(frame) {
-						heard += frameBytes
-					}
+	return func(wanted sound) bool {
+		each(func(fresh []byte) {
+			for frame := range slices.Chunk(fresh, frameBytes) {
+				if wanted(frame) {
+					heard += frameBytes
 				}
-			})
-			return heard >= secondBytes
+			}
 		})
+		if heard < secondBytes {
+			return false
+		}
+		heard = 0
+		return true
 	}
 }
 
@@ -215,8 +246,27 @@ func (p *phone) hangUpOn(other party) {
 func (p *phone) presses(keys string) {
 	for _, key := range keys {
 		p.say("%c", key)
-		time.Sleep(p.keyTime)
+		if time.Sleep(p.keyTime); p.Info && p.model == linphone {
+			p.catchesUp()
+		}
 	}
+}
+
+// catchesUp waits until the phone has read the messages that have reached it. linphonec sleeps for a second after a key, and
+// reads none while another key waits. It would then miss the 200 to one INFO, and hold back all the others until the last key.
+func (p *phone) catchesUp() {
+	p.t.Helper()
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(p.IP, 5060)))
+	nettest.Must(p.t, err)
+	defer conn.Close()
+	id, uri := rand.Text(), p.uri(p.Extension)
+	_, err = conn.Write(sip.Lone{
+		Method: sipgo.OPTIONS, Target: uri, Transport: sip.UDP, SentBy: netip.MustParseAddrPort(conn.LocalAddr().String()), Branch: "z9hG4bK" + id,
+		From: uri, To: uri, CallID: id, Seq: 1,
+	}.Bytes())
+	nettest.Must(p.t, errors.Join(err, conn.SetDeadline(time.Now().Add(patience))))
+	_, err = conn.Read(make([]byte, 1))
+	nettest.Must(p.t, err)
 }
 
 func (p *phone) holds() {

@@ -114,6 +114,19 @@ func newSiteOn(t *testing.T, mode config.AddressMode, layout network.Config, set
 	return s
 }
 
+// showTroubles adds to a failure what no log says, such as that a server gets no work because it is starved.
+func (s *site) showTroubles() {
+	if s.t.Failed() {
+		status, err := s.api.Status(s.t.Context())
+		s.t.Logf("the troubles (%v):", err)
+		for _, node := range status.Nodes {
+			if node.Self != nil {
+				s.t.Log(node.Name, node.Standing, node.Self.Troubles)
+			}
+		}
+	}
+}
+
 func (s *site) boot(host network.Host) {
 	node := s.cluster.Nodes[host]
 	var fixed []netip.Addr

@@ -1,0 +1,13 @@
+# A test still expected a drain to spoil an entry
+
+**Fixed.** The fault was the test's.
+
+**Who found it.** A model that repeated the menus' test for another reason.
+
+**How it showed.** Both cases of `TestMenusAndVoicemailGoOnThroughFaults` that drain a server in a menu waited in vain to be asked again, while the right phone rang.
+
+**Cause.** A drain now leaves an entry whole.
+
+**Fix.** The first try simply expected the phone to ring. That failed 9 of 20 times on crowded cores, mostly because the drain outlasted the pause that ends an entry. So the caller now types on during the drain. Then 6 of 8 entries were whole, and 2 were asked for again. That is right if a packet is lost, or if the kill that follows comes before the old holder's last report, and the test can rule out neither. It takes either outcome, and only extension 101 may be reached.
+
+**Test.** The same. `TestAPlannedMoveLeavesAnEntryWhole` demands the whole entry.

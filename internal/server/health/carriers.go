@@ -37,11 +37,12 @@ func (r *Reach) askOthersCarriers() {
 	if r.Now().Sub(r.secondedAt) < sampleEvery || r.View.Level < level.Three {
 		return
 	}
+	r.Entry.LostTrunks = slices.DeleteFunc(r.Entry.LostTrunks, r.mayHaveBack)
 	before := r.opinions
 	r.secondedAt, r.opinions = r.Now(), map[string]*opinion{}
 	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
 		trunk := r.View.Trunks[name]
-		if !trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP]) {
+		if (!trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP])) && !slices.Contains(r.Entry.LostTrunks, name) {
 			continue
 		}
 		flows, own := r.Trunks.AllFlows(name), r.Addresses.Usable(trunk.IP)
@@ -60,6 +61,13 @@ func (r *Reach) askOthersCarriers() {
 		r.SendSIP(sip.Packet{Flow: o.flow, Data: o.options(r.View), Dial: r.TrunkHost(name)})
 	}
 	r.noteOpinions()
+}
+
+// mayHaveBack reports whether a trunk that this server has lost would do no worse here than where it is.
+func (r *Reach) mayHaveBack(name string) bool {
+	trunk, exists := r.View.Trunks[name]
+	o := r.opinions[name]
+	return !exists || o != nil && o.answers || trunk.Down() && r.Now().Sub(r.Entry.GaveUpAt) >= r.Entry.Rest
 }
 
 // seconds reports whether this server is one of the few that could serve an address and follow its holder in a ring.
@@ -97,19 +105,19 @@ func (r *Reach) noteOpinions() {
 // lostCarrier is the owner's part. A carrier may have barred the address itself, so one that came with its trunk down
 // is passed on only by the first heir of a holder that gave it up.
 func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
-	elsewhere := false
+	t.outdone = nil
 	for name, trunk := range s.View.Trunks {
 		switch {
 		case trunk.IP != address.IP:
 		case !trunk.Down():
 			t.trunksWorked[name] = true
 		case t.trunksWorked[name] || t.refusals == 1:
-			elsewhere = elsewhere || slices.ContainsFunc(s.View.SortedServers(), func(other cluster.Server) bool {
-				return !other.Fenced && slices.Contains(other.Reaches, name)
-			})
+			if slices.ContainsFunc(s.View.SortedServers(), func(other cluster.Server) bool { return !other.Fenced && slices.Contains(other.Reaches, name) }) {
+				t.outdone = append(t.outdone, name)
+			}
 		}
 	}
-	if t.outdoneAt = cmp.Or(t.outdoneAt, s.Now()); !elsewhere || !s.Service.Drawn(address.IP) { // No answer comes to one on its way.
+	if t.outdoneAt = cmp.Or(t.outdoneAt, s.Now()); len(t.outdone) == 0 || !s.Service.Drawn(address.IP) { // No answer comes to one on its way.
 		t.outdoneAt = time.Time{}
 	} else if s.Now().Sub(t.outdoneAt) > ownersLag && s.Plan.Relief(address) != 0 {
 		return errNoCarrier

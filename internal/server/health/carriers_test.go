@@ -77,3 +77,22 @@ func TestACarrierIsNotMissedAtAnAddressThatIsStillOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatHasLostACarrierAsksForWorkOnlyOnceThatAnswersIt(t *testing.T) {
+	o, others := newOffice(t, 6, 0), netip.MustParseAddr("192.0.2.200")
+	o.trunkIsDownAt(four.Addr())
+	o.silence(func(flow sip.Flow) bool { return flow.Remote == carrier.Remote })
+	other := o.View.Servers[2]
+	other.Reaches = []string{""}
+	o.View.Servers[2] = other
+	o.loop.Advance(2 * ownersLag)
+	o.View.Addresses[others] = cluster.Address{IP: others, Holder: 2, Epoch: 1}
+	o.View.Trunks[""] = cluster.Trunk{IP: others, Hosts: []cluster.TrunkHost{{Remote: carrier.Remote, Answered: true, Health: cluster.HostUp}}}
+	for _, want := range []cluster.Standing{cluster.OnProbation, cluster.Steady} {
+		o.loop.Advance(2 * firstRest)
+		if got := decide(o.View, cluster.Server{Incarnation: 1}, o.Entry.Findings, o.loop.Now(), time.Hour, 0); got != want {
+			t.Errorf("it is %v, and not %v", got, want)
+		}
+		o.silence(func(sip.Flow) bool { return false })
+	}
+}

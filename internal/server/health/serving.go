@@ -113,6 +113,7 @@ type tenure struct {
 	// trunksWorked has its trunks that have been up here, and outdoneAt is since when one has answered only other servers.
 	trunksWorked map[string]bool
 	outdoneAt    time.Time
+	outdone      []string // Those trunks.
 }
 
 // NewServing returns a Serving that does nothing until Check.
@@ -207,7 +208,9 @@ func (s *Serving) Check() {
 			}
 		}
 	}
-	s.report(fault)
+	if s.report(fault); fault == nil && len(s.Entry.LostTrunks) > 0 {
+		s.Raise(Unserved, fmt.Sprintf("it takes no address back until the carrier of the trunk %s answers it; check its route to that, and then restart it if it holds no address", s.Entry.LostTrunks[0]))
+	}
 }
 
 // strandedFamily notes the family that this server cannot announce, and returns it if no other server can.
@@ -358,7 +361,9 @@ func (s *Serving) giveUp(ip netip.Addr, heir ident.Incarnation, fault error) {
 	case since > s.Entry.Rest/4: // Addresses that go together count once.
 		s.Entry.Rest = min(4*s.Entry.Rest, lastRest)
 	}
-	s.Entry.GaveUpAt = s.Now()
+	if s.Entry.GaveUpAt = s.Now(); errors.Is(fault, errNoCarrier) {
+		s.Entry.LostTrunks = slices.Compact(slices.Sorted(slices.Values(append(s.Entry.LostTrunks, s.tenureOf(ip).outdone...))))
+	}
 	s.Log.Warn("giving up an address that is not served", "address", ip, "to", s.View.Servers[heir].Name, "error", fault)
 	s.GiveUp(ip, heir, s.tenureOf(ip).refusals+1)
 }

@@ -36,6 +36,8 @@ type Findings struct {
 	// FaultSince is zero while Serving finds no fault. For Rest after it has given an address up, the server wants none.
 	FaultSince, GaveUpAt time.Time
 	Rest                 time.Duration
+	// LostTrunks are those for which Serving has given an address up, until Reach finds that their carriers answer again.
+	LostTrunks []string
 	// Unrouted is Serving's too.
 	Unrouted string
 	// Stored says that the store has taken a heartbeat of this incarnation.
@@ -121,7 +123,7 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 	case faulty && now.Sub(f.FaultSince) >= unfitAfter, rested < f.Rest/4 && another(cluster.Server.Stays):
 		return cluster.Unfit
 	// A parted server that is needed early is steady, or it would hand its addresses back to servers that have only just returned.
-	case was == cluster.Steady, was == cluster.Parted, !faulty && rested >= f.Rest && calm >= steadyAfter:
+	case was == cluster.Steady, was == cluster.Parted, !faulty && rested >= f.Rest && len(f.LostTrunks) == 0 && calm >= steadyAfter:
 		return cluster.Steady
 	}
 	return cluster.OnProbation

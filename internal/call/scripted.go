@@ -189,6 +189,11 @@ func (p *scripted) onward(dir directory.Directory, to directory.Destination) rou
 	return routing.Target{Kind: routing.Forward, Tenant: from.Tenant, Name: from.Name, Number: from.Number, Label: from.Label, Members: []directory.Destination{to}}
 }
 
+// bars reports whether a menu's Dial has led to a target that is not for its caller.
+func (p *scripted) bars(dir directory.Directory, reached routing.Target) bool {
+	return p != nil && p.Program.Menu != nil && p.Doing() == script.Dials && p.Program.Menu.Bars(dir, p.Target.Tenant, p.Verbs[0].To, reached)
+}
+
 // failScript gives the script the outcome of a hunt or a pickup that has found nobody.
 func (s *step) failScript(why routing.Failure) {
 	s.widenCaller(why)

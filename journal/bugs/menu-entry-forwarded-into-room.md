@@ -12,4 +12,4 @@
 
 **Test.** `TestAMenuLetsNobodyIntoAnOpenRoomThroughAForward`.
 
-**Cost.** A phone with such a forward, even one for busy, cannot be entered at a menu.
+**Cost.** A phone with such a forward, even one for busy, could not be entered at a menu, until [a later fix](menus-entry-refused-for-forward-not-taken.md).

@@ -2,6 +2,8 @@
 package menu
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"stayline/internal/call/routing"
@@ -96,11 +98,20 @@ func choose(w script.World, menu directory.Menu, keys string) (to directory.Dest
 
 // mayBeEntered reports whether keys are an extension that any outside caller may reach.
 func mayBeEntered(w script.World, keys string) bool {
-	forColleagues := func(t routing.Target) bool {
-		room, _ := w.Directory.Room(t.Tenant, t.Name)
-		return t.Emergency || t.Kind == routing.Room && t.Tenant == w.Tenant && room.PIN == "" && t.Number == ""
-	}
 	named, exists := w.Directory.Named(w.Tenant, keys)
 	return exists && (named.Kind == directory.KindPhone || named.Kind == directory.KindGroup || named.Kind == directory.KindMenu) &&
-		!routing.MayReach(w.Directory, routing.Follow(w.Directory, w.Tenant, directory.Destination(keys)), forColleagues)
+		!routing.MayReachEmergency(w.Directory, routing.Follow(w.Directory, w.Tenant, directory.Destination(keys)))
+}
+
+// Bars reports whether a caller who is being put through to a destination must be kept from a target that this has led to.
+// Only the menu's own destinations may lead to a room without a PIN, and no extension that the caller has entered.
+func (m *Menu) Bars(dir directory.Directory, tenant string, to directory.Destination, reached routing.Target) bool {
+	menu, _ := dir.Menu(tenant, m.Extension)
+	if to == menu.NoInput || slices.Contains(slices.Collect(maps.Values(menu.Keys)), to) {
+		return false
+	}
+	return routing.MayReach(dir, reached, func(t routing.Target) bool {
+		room, _ := dir.Room(t.Tenant, t.Name)
+		return t.Kind == routing.Room && t.Tenant == tenant && room.PIN == "" && t.Number == ""
+	})
 }

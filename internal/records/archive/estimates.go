@@ -23,7 +23,16 @@ import (
 // that are live in a returning ledger. Each gets an estimated record, which one on another returning disk may supersede.
 
 // strandedIn returns records for the live calls that an old ledger saved after it parted, unless they are live in the present one.
-func (a *Archive) strandedIn(old *ledger.State, parted ident.Serial) (stored [][]byte) {
+// Below level 3 it returns none, since an earlier build would keep them in place of true ones.
+func (a *Archive) strandedIn(ctx context.Context, old *ledger.State, parted ident.Serial) (stored [][]byte, _ error) {
+	result, err := a.client.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.LevelKey}}}) // The client may not know it yet.
+	if err != nil {
+		return nil, err
+	}
+	reached, _, err := value[level.Level](result.Pages[0])
+	if err != nil || reached < level.Three {
+		return nil, err
+	}
 	for call, lastAlive := range old.Unrecorded() {
 		var now ledger.Head
 		if a.config.Local.Inspect(func(replica.Index) { now = ledger.Inspect(a.config.State, &ledger.FindCall{ID: call.ID}) }); !now.Gone || call.Serial <= parted {
@@ -36,11 +45,11 @@ func (a *Archive) strandedIn(old *ledger.State, parted ident.Serial) (stored [][
 			if record, err := a.config.Stranded(call.Value, cmp.Or(call.LastAlive, lastAlive), clock.Now()); err != nil {
 				a.config.Log.Error("a call of an old ledger cannot be read, and gets no record", "call", call.ID, "err", err)
 			} else {
-				stored = append(stored, codec.Encode(level.Trim(a.client.Level(), record)))
+				stored = append(stored, codec.Encode(level.Trim(reached, record)))
 			}
 		})
 	}
-	return stored
+	return stored, nil
 }
 
 // settled returns the rows that a sink may be sent. A receiver keeps the first record of a call, so an estimate

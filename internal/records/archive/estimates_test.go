@@ -7,23 +7,46 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
+	"stayline/internal/store"
 	"stayline/internal/store/storetest"
 )
 
-func TestACallThatIsLiveOnlyInAReturningLedgerGetsARecord(t *testing.T) {
+// stranding returns a stopped site with a live call that node 1 lacks.
+func stranding(t *testing.T, at level.Level, call int) *site {
+	t.Helper()
 	s := newSite(t, func(config *archive.Config) {
 		config.Stranded = func(stored []byte, _, _ time.Time) (*records.Record, error) {
 			return codec.Decode[*records.Record](stored)
 		}
 	})
+	s.write(1)
+	s.awaitTrim()
+	if _, err := s.client.Do(t.Context(), store.Txn{Then: cluster.StartAt(at)}); err != nil {
+		t.Fatal(err)
+	}
+	s.write(1)
+	s.awaitTrim()
 	s.Stop(1)
-	s.save(ledger.Write{Call: ledger.Call{OpenSince: epoch, Value: codec.Encode(record(0))}})
-	s.written++
+	s.save(ledger.Write{Call: ledger.Call{OpenSince: epoch, Value: codec.Encode(record(call))}})
+	s.write(1)
 	s.Stop(2, 3)
+	return s
+}
+
+func TestACallThatIsLiveOnlyInAReturningLedgerGetsARecord(t *testing.T) {
+	s := stranding(t, level.Three, 3)
+	s.written++
 	s.forceAndExpectAll()
+}
+
+// An earlier build would keep the estimate in place of the call's true record.
+func TestNoEstimateIsMadeWhileAnEarlierBuildMayRun(t *testing.T) {
+	stranding(t, level.Two, 100).forceAndExpectAll()
 }
 
 // keepsFirst is a receiver, which has the cause of each call.

@@ -37,7 +37,11 @@ func (a *Archive) Merge(ctx context.Context, replay func(replica.Machine) error,
 	for _, record := range old.Pending(from) {
 		stored = append(stored, record.Body)
 	}
-	return submit(ctx, a.config.Ledger, append(stored, a.strandedIn(old, from)...))
+	stranded, err := a.strandedIn(ctx, old, from)
+	if err != nil {
+		return err
+	}
+	return submit(ctx, a.config.Ledger, append(stored, stranded...))
 }
 
 // partedAfter returns the last serial that two histories have in common.

@@ -128,7 +128,7 @@ func (s *site) goThroughMenus(ann, bob *phone, strike fault, drains bool) {
 	ann.enters("2", "sales")
 	askedAgain := false
 	if drains { // The entry may stay whole, so its pauses must be short however long the drain takes.
-		hears := ann.hearing()
+		hears := ann.hearing(secondBytes)
 		ann.pressesDuring("101", func() { s.takeOver(strike) })
 		// It is in doubt if the move lost a packet, or the kill came before the old holder's last report.
 		eventually(s.t, "the entry is taken whole or asked for again", func() bool {

@@ -84,6 +84,16 @@ func (o *office) hungUp(calls int) {
 	o.recorded(o.calls)
 }
 
+// awaitsBeep waits longer than the standard greeting if that began late, or again. It does not insist on the beep, which is
+// so short that a phone can miss it in a stall.
+func (p *phone) awaitsBeep() {
+	hears := p.hearing(secondBytes / 10)
+	time.Sleep(standardGreeting)
+	for limit := time.Now().Add(standardGreeting); !hears(tone(1000)) && time.Now().Before(limit); {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 // workADay does what the page says to try. The fault comes in the first call.
 func (o *office) workADay(fault func()) {
 	reception, manager := o.reception, o.manager
@@ -121,7 +131,8 @@ func (o *office) workADay(fault func()) {
 	reception.presses(manager.number())
 	manager.expect(manager.ringing)
 	manager.say("%s", manager.hangUp)
-	time.Sleep(standardGreeting + 3*time.Second)
+	reception.awaitsBeep()
+	time.Sleep(3 * time.Second)
 	reception.hangsUp()
 	manager.expect("Voice-Message: 1/0")
 	manager.say(manager.dial, manager.uri("*97"))

@@ -194,15 +194,15 @@ func (p *phone) listen() func(wanted sound, what string) {
 	if p.dumpEnded {
 		return func(sound, string) { p.receivesAudio() }
 	}
-	hears := p.hearing()
+	hears := p.hearing(secondBytes)
 	return func(wanted sound, what string) {
 		p.t.Helper()
 		eventually(p.t, fmt.Sprintf("%s hears %s", p.Extension, what), func() bool { return hears(wanted) })
 	}
 }
 
-// hearing returns a check for one second of a sound, in what the phone records from now on or since the check last held.
-func (p *phone) hearing() func(wanted sound) bool {
+// hearing returns a check for so many bytes of a sound, in what the phone records from now on or since the check last held.
+func (p *phone) hearing(enough int) func(wanted sound) bool {
 	passed, heard := map[string]int{}, 0
 	each := func(use func(fresh []byte)) {
 		files, _ := filepath.Glob(p.path(p.heard))
@@ -226,7 +226,7 @@ func (p *phone) hearing() func(wanted sound) bool {
 				}
 			}
 		})
-		if heard < secondBytes {
+		if heard < enough {
 			return false
 		}
 		heard = 0

@@ -398,6 +398,8 @@ components:
           type: integer
         extension:
           type: string
+        reopens:
+          type: boolean
         resets:
           format: int32
           minimum: 0

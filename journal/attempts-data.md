@@ -12,9 +12,9 @@
 | A closed mailbox's lamp, music under a lock, a database that slows, end marks below level 3, a restore just after founding, slow syncs of chunks, long recordings on a slow link | A test each | [Fixed](bugs/smaller-leads-on-sound-and-records.md) |
 | A serial webhook gets its backlog slowly. | Its script, with `ss` | [Fixed](bugs/serial-webhook-slow-again.md) |
 | EHLO has a bare host name. | A script | [Fixed](bugs/sounds-mail-fails-at-strict-servers.md) |
-| A mailbox that was closed by mistake cannot be reopened. | Read | No rule can do it. Undoing a mistake and giving the extension to a new person are the same two requests, and the second must not get the messages. It needs a new command. The messages and the greeting stay, and are in backups. |
+| A mailbox that was closed by mistake cannot be reopened. | A test | [Fixed](bugs/closed-mailbox-cannot-be-reopened.md) |
 | A sole founder's old image confirms what is later set aside, and after an hour expires sound. | Read [the proof](bugs/store-sole-founder-goes-back-whole.md) again. | It holds, and covers expiry too: a true cluster of one must delete what is past its time. |
-| Millions of recordings could exhaust the members' memory. | Put the notes of a million in the ledger's kind of tree. They took 537 MiB. | Not changed. Each tenant's `recording_mb` bounds their number. |
+| Millions of recordings could exhaust the members' memory. | Put the notes of a million in the ledger's kind of tree. They took 537 MiB. | [Fixed](bugs/recordings-exhaust-memory.md) |
 | `status` gives a read 1.5 s, whatever the disks take. | Read | Fixed before. Its patience follows the members' syncs. |
 | A deleted recording leaves parts in a backup. | Ran `TestAPartWithoutItsRecordingIsNotRestored`. | Fixed before |
 | A gateway's 404 passes for a lost object, and failed reads raise no trouble. | Ran `TestAnObjectIsMissingOnlyIfABucketThatWorksLacksIt` and `TestOneMemberFetchesFromASlowBucketAndAFailureIsATrouble`. | Fixed before |
@@ -23,5 +23,6 @@
 | A cluster that is restored beside the live one registers its trunks. | Read | True. The manual now says to keep it from the carriers. |
 | A live member that is removed and then stopped must be removed again. | Read | Not changed. It is still a server, and a change of secret that passed over it could cut off one that is only restarting. |
 | Members with different `retention_days` list different records. | Read | True, and nothing compares them. No fix was tried. |
-| A message that ends before its server notices a cut counts as heard. A member without `mail` may win the first retries. A recording's webhook has 5 s. | Read | No fix was tried. |
+| A message that ends before its server notices a cut counts as heard. A recording's webhook has 5 s. | Read | No fix was tried. |
 | A backup is taken during changes. | `TestABackupDuringChangesHasOneProvisioningAndEveryNoteThatStayed` | It restores. Its provisioning is of one moment, and its notes are read after that, so it lacks those that were deleted meanwhile. |
+| A member without `mail` may win the first retries. | A test | [Fixed](bugs/member-without-mail-takes-mail.md) |

@@ -54,6 +54,8 @@ type site struct {
 }
 
 type member struct {
+	mostFiles int64
+	lacksMail bool
 	cluster.Member
 	*keeper.Keeper
 	dir      string
@@ -109,7 +111,7 @@ func (s *site) start(i int) {
 	log, leads := storetest.Log(s.T).With("member", i), func() bool { return i == 0 }
 	k := keeper.Start(ctx, keeper.Config{
 		Self: m.Member, Dir: m.dir, KeepFree: m.keepFree, Client: s.client, Ledger: s.log, Copy: own, Leads: leads, Troubles: &m.troubles, Log: log,
-		Bucket: s.bucket, Wanted: func() bool { return s.dir.Load().StoresSound() },
+		MostFiles: m.mostFiles, Bucket: s.bucket, Wanted: func() bool { return s.dir.Load().StoresSound() },
 	})
 	mux := http.NewServeMux()
 	k.Serve(mux)
@@ -131,8 +133,12 @@ func (s *site) start(i int) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = server.Serve(listener) })
 	tasks.Go(func() {
+		send := s.send
+		if m.lacksMail {
+			send = nil
+		}
 		delivery.Run(ctx, delivery.Config{
-			Mailboxes: s.Mailboxes, Copy: own, Recordings: s.client, Send: s.send, Now: s.now, Leads: leads, Troubles: &m.troubles, Log: log,
+			Mailboxes: s.Mailboxes, Copy: own, Recordings: s.client, Send: send, Now: s.now, Leads: leads, Troubles: &m.troubles, Log: log,
 			MayBeOld:  s.mayBeOld.Load,
 			Directory: func() directory.Directory { return s.dir.Load() },
 			Latest:    func(context.Context) (directory.Directory, error) { return s.dir.Load(), nil },

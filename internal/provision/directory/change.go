@@ -161,7 +161,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		e.prune()
 	}
 	e.indexDomains()
-	e.countMailboxChanges(change.File.FormerMailboxes)
+	e.countMailboxChanges(change.File.FormerMailboxes, change.Level)
 	e.countDeletions(change.Level)
 	finished := !change.Restored || !change.Unfinished
 	if finished {

@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 )
 
 // takesHistory reports whether a file may say what was deleted under a tenant's name. The history of a tenant that exists is
@@ -19,14 +20,16 @@ func (e *edit) deletionDate(tenant string) time.Time {
 	return slices.MaxFunc([]time.Time{clock.Now(), e.base.DeletedAt(tenant).Add(time.Millisecond)}, time.Time.Compare)
 }
 
-// FormerMailbox counts what has become of the mailboxes at one extension. The counts only grow, and what the ledger
-// stores for a mailbox is tied to them. So nothing comes back when an extension or a PIN is used again.
+// FormerMailbox counts what has become of the mailboxes at one extension. What the ledger stores for a mailbox is tied to
+// the counts, which only grow unless a closing is undone. So nothing comes back when an extension or a PIN is used again.
 type FormerMailbox struct {
 	Tenant    string `yaml:"tenant" json:"tenant" cbor:"-"`
 	Extension string `yaml:"extension" json:"extension" cbor:"-"`
 	// Closed is how often a mailbox was taken away, and Resets how often the provisioned PIN of one has changed.
 	Closed uint32 `yaml:"closed,omitempty" json:"closed,omitempty" cbor:"1,keyasint,omitempty" level:"2"`
 	Resets uint32 `yaml:"resets,omitempty" json:"resets,omitempty" cbor:"2,keyasint,omitempty" level:"2"`
+	// Reopens says that the phone or group whose mailbox was closed last is still the same, and would get it back.
+	Reopens bool `yaml:"reopens,omitempty" json:"reopens,omitempty" cbor:"3,keyasint,omitempty" level:"3"`
 }
 
 func (f FormerMailbox) key() string { return Ref{kindFormerMailbox, f.Tenant, f.Extension}.key() }
@@ -64,26 +67,58 @@ func mailboxIn(key string, value []byte) *Voicemail {
 	return nil
 }
 
+// sameHolder reports whether a new value leaves a phone its name and password, or a group its members.
+func sameHolder(key string, old, value []byte) bool {
+	if value == nil {
+		return false
+	}
+	if Kind(key[0]) == KindGroup {
+		was, _ := decode[Group](old)
+		is, _ := decode[Group](value)
+		return slices.Equal(was.Members, is.Members)
+	}
+	was, _ := decodePhone("", old)
+	is, _ := decodePhone("", value)
+	return was.Name == is.Name && was.HA1 == is.HA1 && was.HA1SHA256 == is.HA1SHA256
+}
+
+// after returns the counts once the stored value of the extension's phone or group has changed.
+func (f FormerMailbox) after(key string, old, value []byte, l level.Level) FormerMailbox {
+	switch was, is := mailboxIn(key, old), mailboxIn(key, value); {
+	case was != nil && is == nil:
+		f.Closed, f.Reopens = f.Closed+1, l >= level.Three && sameHolder(key, old, value)
+	case was != nil && is.PIN != was.PIN:
+		f.Resets++
+	case was != nil, !f.Reopens:
+	case !sameHolder(key, old, value):
+		f.Reopens = false
+	case is != nil: // The provisioned PIN went with the mailbox, so this one counts as new.
+		f.Closed, f.Resets, f.Reopens = f.Closed-1, f.Resets+1, false
+	}
+	return f
+}
+
+func (e *edit) deletesTenant(name string) bool {
+	tenant, written := e.writes[Ref{Kind: KindTenant, Name: name}.key()]
+	return written && tenant == nil
+}
+
 // countMailboxChanges adds what the edit does to mailboxes, and takes over the counts that a file gives for a new tenant.
-func (e *edit) countMailboxChanges(given []FormerMailbox) {
+func (e *edit) countMailboxChanges(given []FormerMailbox, l level.Level) {
 	var changed []FormerMailbox
 	var deletedTenants []string
 	for key, value := range e.writes {
 		if Kind(key[0]) == KindTenant && value == nil {
 			deletedTenants = append(deletedTenants, refOf(key).Name)
 		}
-		old := mailboxIn(key, e.base.table.Get(key))
-		if old == nil {
+		if kind := Kind(key[0]); kind != KindPhone && kind != KindGroup {
 			continue
 		}
-		ref := refOf(key)
-		switch box, former := mailboxIn(key, value), e.base.formerMailbox(ref.Tenant, ref.Name); {
-		case box == nil:
-			former.Closed++
-			changed = append(changed, former)
-		case box.PIN != old.PIN:
-			former.Resets++
-			changed = append(changed, former)
+		if ref, old := refOf(key), e.base.table.Get(key); old != nil && !e.deletesTenant(ref.Tenant) {
+			former := e.base.formerMailbox(ref.Tenant, ref.Name)
+			if next := former.after(key, old, value, l); next != former {
+				e.writes[next.key()] = codec.Encode(next)
+			}
 		}
 	}
 	for i, former := range given {
@@ -95,14 +130,18 @@ func (e *edit) countMailboxChanges(given []FormerMailbox) {
 		}
 	}
 	for _, former := range changed {
-		if tenant, written := e.writes[Ref{Kind: KindTenant, Name: former.Tenant}.key()]; written && tenant == nil {
+		if e.deletesTenant(former.Tenant) {
 			continue
 		}
 		known, written := decode[FormerMailbox](e.writes[former.key()])
 		if !written {
 			known = e.base.formerMailbox(former.Tenant, former.Extension)
 		}
-		e.writes[former.key()] = codec.Encode(FormerMailbox{Closed: max(former.Closed, known.Closed), Resets: max(former.Resets, known.Resets)})
+		if former.Closed > known.Closed {
+			known.Closed, known.Reopens = former.Closed, former.Reopens
+		}
+		known.Resets = max(former.Resets, known.Resets)
+		e.writes[former.key()] = codec.Encode(known)
 	}
 	for _, tenant := range deletedTenants { // A later tenant of the name has other notes anyway.
 		e.deleteAll(prefix(kindFormerMailbox, tenant))

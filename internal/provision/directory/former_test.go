@@ -27,7 +27,7 @@ func TestClosedMailboxesAndChangedPINsAreCountedAndExported(t *testing.T) {
 		{phone(&Voicemail{PIN: "4711"}), 1, 2},
 		{group, 2, 2},
 		{Change{File: first, Prune: true}, 3, 2},
-		{Change{File: File{FormerMailboxes: []FormerMailbox{{"acme", "101", 1, 1}}}}, 3, 2},
+		{Change{File: File{FormerMailboxes: []FormerMailbox{{"acme", "101", 1, 1, false}}}}, 3, 2},
 		{Change{Delete: []Ref{{Kind: KindTenant, Name: "acme"}}}, 0, 0},
 	} {
 		s, _ = with(t, s, step.change)

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,11 @@ const (
 	bucketFails trouble.Kind = "sounds_s3"
 	unknown     trouble.Kind = "sounds_unknown"
 	setAside    trouble.Kind = "sounds_aside"
+	tooMany     trouble.Kind = "sounds_too_many"
 )
+
+// mostFiles is the number of files from which no call is recorded. Their notes take about 1 GiB of every member's memory.
+const mostFiles = 2_000_000
 
 const (
 	probeEvery = time.Second
@@ -167,7 +172,12 @@ func (w *watcher) round(ctx context.Context) error {
 
 // noteFull keeps sounds.FullKey.
 func (w *watcher) noteFull(ctx context.Context) error {
-	full := w.short >= refuseAfter && w.reached(level.Three) && !w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return !s.Unfit })
+	known := w.reached(level.Three)
+	full := w.short >= refuseAfter && known && !w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return !s.Unfit })
+	if most := cmp.Or(w.MostFiles, mostFiles); w.named.Load() >= most && known {
+		full = true
+		w.Troubles.Raise(tooMany, fmt.Sprintf("no call is recorded, since the cluster has reached its limit of %d sound files; delete recordings, or lower recording_days", most))
+	}
 	note := notes.Note{Key: sounds.FullKey}
 	if full == w.hasNotes(sounds.FullKey) {
 		return nil

@@ -36,6 +36,9 @@ const (
 
 // Config describes one member's keeper.
 type Config struct {
+	// MostFiles, if set, takes the place of mostFiles.
+	MostFiles int64
+
 	Self     cluster.Member
 	Dir      string
 	KeepFree int64          // In bytes; 0 for the default.
@@ -61,6 +64,7 @@ type Keeper struct {
 	health   health
 	standing standing
 	checks   checks
+	named    atomic.Int64             // How many files the ledger named at the last repair.
 	gathered atomic.Pointer[occasion] // The last for which the member has copied the drafts' chunks.
 }
 

@@ -108,6 +108,7 @@ func (r *repairer) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.named.Store(int64(len(wanted.files)))
 	var missing []sounds.File
 	for name, entry := range wanted.files {
 		if c, has := held.files[name]; !entry.InBucket() && (!has || c.Damaged) {

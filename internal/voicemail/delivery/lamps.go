@@ -7,7 +7,7 @@ import (
 	"stayline/internal/voicemail/mailbox"
 )
 
-// relightClosed has the phones of mailboxes told that were closed with new messages. Each leader does that once.
+// relightClosed has the phones of mailboxes told that were closed or reopened with new messages. Each leader does that once.
 func (e *expirer) relightClosed(ctx context.Context, tenant notes.Tenant) error {
 	prefix := mailbox.TenantsMessages(tenant)
 	for from := prefix; ; {
@@ -16,15 +16,17 @@ func (e *expirer) relightClosed(ctx context.Context, tenant notes.Tenant) error 
 			return err
 		}
 		box, _ := mailbox.BoxOf(page.Notes[0].Key)
-		if from = max(box.Messages()+after, page.Notes[0].Key+after); !box.Closed(e.Directory()) || e.relit[box] {
+		closed := box.Closed(e.Directory())
+		if from = max(box.Messages()+after, page.Notes[0].Key+after); closed == e.relit[box] {
 			continue
 		}
 		state, err := e.Copy.Find(ctx, box.Query())
 		if err == nil && box.Read(state).New > 0 {
 			_, err = e.commit(ctx, box.Relight())
 		}
-		if e.relit[box] = err == nil; err != nil {
+		if err != nil {
 			return err
 		}
+		e.relit[box] = closed
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"stayline/internal/ledger/outbox"
 	"stayline/internal/sounds"
@@ -15,11 +16,18 @@ import (
 
 var errNoServer = errors.New("a mailbox has an address, but this member has no `mail` in its configuration")
 
+// othersFirst is how long a member without a mail server leaves a mail to the others, before it reports that the mail waits.
+const othersFirst = 10 * time.Second
+
 // mailer sends messages by e-mail.
 type mailer struct{ Config }
 
 func (m *mailer) sender(tasks *sync.WaitGroup) *sender {
-	return &sender{Config: m.Config, box: mailbox.MailPrefix, slots: make(chan struct{}, 4), tasks: tasks, trouble: "mail_failing", waiting: waitingMails, tries: mails, prepare: m.prepare}
+	s := &sender{Config: m.Config, box: mailbox.MailPrefix, slots: make(chan struct{}, 4), tasks: tasks, trouble: "mail_failing", waiting: waitingMails, tries: mails, prepare: m.prepare}
+	if m.Send == nil {
+		s.holdsBack = othersFirst
+	}
+	return s
 }
 
 func (m *mailer) prepare(ctx context.Context, item outbox.Item) (*outgoing, error) {

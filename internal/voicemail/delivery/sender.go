@@ -43,6 +43,8 @@ type sender struct {
 	tries   *prometheus.CounterVec
 	// prepare returns nil for an item that is not to be sent.
 	prepare func(context.Context, outbox.Item) (*outgoing, error)
+	// holdsBack is how long an item must have been due before this member tries it.
+	holdsBack time.Duration
 
 	countedAt time.Time
 	shares    shares
@@ -56,7 +58,7 @@ func (s *sender) round(ctx context.Context) error {
 	s.failed.Clear()
 	patience, cancel := context.WithTimeout(ctx, pollEvery)
 	defer cancel()
-	now := s.Now()
+	now := s.Now().Add(-s.holdsBack)
 	for note, err := range ledger.EachNote(ctx, s.Copy, string(s.box)) {
 		if err != nil {
 			return err

@@ -26,3 +26,4 @@
 | A message that ends before its server notices a cut counts as heard. A recording's webhook has 5 s. | Read | No fix was tried. |
 | A backup is taken during changes. | `TestABackupDuringChangesHasOneProvisioningAndEveryNoteThatStayed` | It restores. Its provisioning is of one moment, and its notes are read after that, so it lacks those that were deleted meanwhile. |
 | A member without `mail` may win the first retries. | A test | [Fixed](bugs/member-without-mail-takes-mail.md) |
+| A backup during changes may not be one state. | Made that test demand one whole state, for 20 seeds. Then made `backup` start again if anything had changed meanwhile. | Both runs passed, so the test does not hit the race, which reading still shows. The change was dropped: it reads all sound three times, and might never finish on a busy cluster. |

@@ -26,7 +26,7 @@ const (
 	// A chunk counts as leastWeight or more, for its goroutine.
 	leastWeight = 4 << 10
 	retryTime   = 500 * time.Millisecond
-	// Of the chunks that have failed, the oldest retriesAtOnce are tried again. Others may pass one in mostPassed of its tries.
+	// Of the chunks that have failed, retriesAtOnce are tried again. Others may pass one in mostPassed of its tries.
 	retriesAtOnce, mostPassed = 16, 60
 	// lastChance is how long the chunks of a relay that is closing are still offered.
 	lastChance = 300 * time.Millisecond
@@ -53,6 +53,7 @@ type Recorder struct {
 
 	unstored *semaphore.Weighted
 	retrying *semaphore.Weighted
+	shares   shares
 	taken    atomic.Uint64       // Counts the chunks of audio that are stored.
 	decoders *semaphore.Weighted // Keeps decoding to a quarter of the cores.
 }
@@ -62,7 +63,7 @@ func NewRecorder(ctx context.Context, files media.Files, log *slog.Logger) *Reco
 	storing, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastChance, stop) })
 	return &Recorder{
-		files: files, log: log, running: ctx, storing: storing, retrying: semaphore.NewWeighted(retriesAtOnce),
+		files: files, log: log, running: ctx, storing: storing, retrying: semaphore.NewWeighted(retriesAtOnce), shares: shares{of: map[string]*share{}},
 		unstored: semaphore.NewWeighted(maxUnstored), decoders: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 	}
 }
@@ -99,11 +100,18 @@ func (r *Recorder) store(chunk media.Chunk, done func(error)) {
 
 // put outlasts any fault of the store. It gives up only a chunk that keeps failing while others are taken.
 func (r *Recorder) put(chunk media.Chunk) error {
-	if len(chunk.Audio) == 0 && r.retrying.Acquire(r.storing, retriesAtOnce) == nil { // It must not pass the sound from before a pause.
-		r.retrying.Release(retriesAtOnce)
+	if len(chunk.Audio) == 0 {
+		_ = r.shares.hold(r.storing, chunk, func() error { return nil }) // If storing has ended, the offer fails too.
 	}
 	err := r.offer(chunk)
-	if err == nil || r.retrying.Acquire(r.storing, 1) != nil {
+	if err == nil {
+		return nil
+	}
+	return r.shares.hold(r.storing, chunk, func() error { return r.retry(chunk, err) })
+}
+
+func (r *Recorder) retry(chunk media.Chunk, err error) error {
+	if r.retrying.Acquire(r.storing, 1) != nil {
 		return err
 	}
 	defer r.retrying.Release(1)

@@ -25,12 +25,20 @@ type material struct {
 // long as the store fails. So one that leaves no end mark counts as dead only StoreTime after the store was seen to work.
 func (d *deliverer) seal(ctx context.Context, m material) (sounds.File, error) {
 	var worked time.Time
+	join, offsets := m.join, map[int64]bool{}
+	m.join = func(chunks []sounds.Chunk) []byte {
+		for _, chunk := range chunks {
+			offsets[chunk.Offset] = true
+		}
+		return join(chunks)
+	}
 	for seen := (sounds.File{}); ; {
+		had := len(offsets)
 		file, sealed, err := d.sealIfFinal(ctx, m, seen, worked.IsZero() || time.Since(worked) < media.StoreTime)
 		switch {
 		case sealed || err != nil:
 			return file, err
-		case file != seen:
+		case file != seen, !worked.IsZero() && len(offsets) > had: // A chunk of silence may leave the file as it was.
 			worked = time.Time{}
 		case worked.IsZero():
 			trial := []byte{media.Quiet} // Nothing names it, so it goes with the draft.

@@ -75,13 +75,16 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		return
 	}
 	method := res.CSeq().MethodName
-	s.Life.Replied(res.CSeq().SeqNo, dialogFailed(res.StatusCode))
+	fresh := !s.Life.Predates(res.CSeq().SeqNo, s.Arrived)
+	if fresh {
+		s.Life.Replied(res.CSeq().SeqNo, dialogFailed(res.StatusCode))
+	}
 	s.Life.ReplyCame(res.CSeq().SeqNo, s.arrival(e))
 	if res.StatusCode == sipgo.StatusTrying {
 		s.Life.Trying()
 	} else if !dialogFailed(res.StatusCode) {
 		s.Path.Found()
-		if showsEnd(res) {
+		if fresh && showsEnd(res) {
 			s.Life.Responded(res.CSeq().SeqNo)
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {

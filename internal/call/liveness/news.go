@@ -11,7 +11,7 @@ type News struct {
 	// Save says that a new owner would give a different bill without the change.
 	Save bool
 	// SaveNow says that the difference may be large: the end has shown that it has the answer, or had it much sooner,
-	// has outlived a long outage, or has stopped its audio while its BYE might not get through.
+	// has outlived a long outage, has made up for a missed pulse, or has stopped its audio while its BYE might not get through.
 	SaveNow bool
 	// Returned says that the end is back in touch, or no longer Missing.
 	Returned bool
@@ -50,7 +50,7 @@ func (w *Watch) TakeNews() News {
 			is.silence != was.silence || !is.lastSign.Equal(was.lastSign) ||
 			is.disowned != was.disowned || sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
 		SaveNow: found && w.Seen.After(w.Back()) || was.start.IsZero() != is.start.IsZero() || sooner > txn.T1 ||
-			stopped && is.touch != InTouch,
+			stopped && is.touch != InTouch || was.silence == Unwatched && is.silence == Pulsed && w.probes.last.seq != w.pulse.seq,
 		Returned: found || is.touch == InTouch && was.touch != InTouch,
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/media"
 	"stayline/internal/sip/txn"
 )
@@ -98,6 +99,12 @@ func (w *Watch) Responded(seq uint32) {
 			w.showed(q.at)
 		}
 	}
+}
+
+// Predates reports whether a response was kept from before its request was last made, as by an heir that repeats an INVITE.
+// It shows nothing of that time.
+func (w *Watch) Predates(seq uint32, came wiretime.Time) bool {
+	return w.probes.last.seq == seq && w.probes.last.at.Sub(came.Earliest()) > Precision
 }
 
 // Refused takes any other final response to a re-INVITE. A proxy may have given it for an end that is gone, so it

@@ -10,6 +10,25 @@
 | Early media is billed before its 200. | A unit test, and the seeds | [Fixed](bugs/early-media-billed-before-its-200.md). |
 | A call that is written off gives no `call.ended`. | A story | [Fixed](bugs/written-off-call-never-ends-in-events.md). |
 | Rare seeds have a short bill or a needless doubt. | The old seeds and fresh ones | [Open](bugs/wrong-bills-in-rare-seeds.md#other-seeds), in other seeds. |
+| The step's clock has the same type as a time on the wire. | Two stories | [Fixed](bugs/steps-clock-in-records.md) for messages that arrive. |
+| A placed call whose first save spans an outage never rings. | Only read | Such a call now has [a deadline](bugs/centre-order-in-outage-gives-empty-record.md), and is refused as `overloaded`. |
+| A party that first mutes in a fault has no doubt. | No stop before an outage's end counted as a witness, on 200 silent seeds | Not taken. Four more bills had a doubt, and seed 167 failed for a needless one. |
+| A vanished end that accepts OPTIONS and BYE for any dialog is billed until our BYE. | Every silent end's stack was tested, and such a stack's 200 to BYE proved nothing, on the same seeds | Not taken. Seed 115 failed, and I did not trace it. |
+| Packet counts leave out a leg's last 5 s. | Each record waited for a last report, on the same seeds | They passed. It is not taken, since I neither checked the counts nor measured the wait. |
+| The audit's seed 503 found a doubt of 36 s on a right bill. | Its history was read. | The carrier's BYE went to a dead server for all of its 32 s. That is [the hold that nobody heard](bugs/wrong-bills-in-rare-seeds.md#a-hold-that-nobody-heard), which the manual states and the audit's judge does not know. Both are unchanged. |
+
+## The judge's allowance for an end without a pulse
+
+`passesForUnseen` lets the simulation's judge accept short bills that it refused before. These were tried without it.
+
+| The system | Seeds that fail, of the first 200 silent ones | Of 1,000 from 98000000 |
+|---|---|---|
+| As it is | 1 | 5 too short, 2 too long |
+| Bills such an end until the fault | 22, with 34 bills too long | Not run |
+| Gives every silent end a pulse, carriers too | 0 | 1 too short, 6 too long |
+
+All three were run before an end with a pulse was billed 0.35 s less, which mends the first row's two long ones.
+Pulses for all cut the short bills of those 1,000 seeds from 1,199 to 647 of 5,775. But they would go over a carrier's rate, and cannot help an end that ignores OPTIONS. So the allowance stays.
 
 ## Not attempted
 
@@ -17,14 +36,10 @@ These were at most read.
 
 | The fault | Note |
 |---|---|
-| The step's clock has the same type as a time on the wire. | It reaches `started_at`, a transfer's time, a script's share, a queue's wait, and the times of a 481 and a 491. |
 | After a long outage a refused call may be written after an export's `complete:`. | The oldest heartbeat of the unfenced servers could bound that time. |
-| A placed call whose first save spans an outage never rings. | |
 | `silent_ms` is wrong around a cut from the phones, a drain after one, or an address that lapses. | |
-| A connection that stalls for under 1.2 s, or a party that first mutes in a fault, gives a wrong bill with no doubt. | |
-| A vanished end that accepts OPTIONS and BYE for any dialog is billed until our BYE. | |
+| A connection that stalls for under 1.2 s gives a wrong bill with no doubt. | |
 | An unreadable call is billed nothing, and its ends get no BYE. | |
-| Packet counts leave out a leg's last 5 s. | |
 | Bills were short on a hundred servers, on crowded cores, with slow disks, and for legs whose BYE came late. | |
 | Records were unexpected after a drain on a crowded machine, and at 1,800 calls a second. | |
 | An address that goes home between sites gives a needless doubt. | |

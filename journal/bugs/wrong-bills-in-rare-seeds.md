@@ -130,11 +130,17 @@ Each of these bills is within its doubt. `go test -tags open ./internal/sim -run
 
 ## Other seeds
 
-At 98bdba91 the four seeds of the open test passed. I did not find out whether a fix or a shift of their random numbers did that. Fresh seeds show that the kind is not gone, so the open test now plays these. None is fixed.
+At 98bdba91 the four seeds of the open test passed. I did not find out whether a fix or a shift of their random numbers did that. Fresh seeds show that the kind is not gone, so the open test now plays these. Each is within its doubt.
 
-| Seed | What shows |
-|---|---|
-| Drain 91000942 | A carrier's call is 0.6 to 1.1 s short, with a doubt of 1.8 s that the judge finds needless. Its end is undisturbed, so the error is in its start. |
-| Office 95000331 | A call that is answered while both servers drain is 0.5 to 1 s short, with a doubt of 2 s. |
-| Answered 95000557 | The caller's ACK dies with the owner, and the heir stalls for 2 s just after its claim. The bill is 1.6 s shorter than the judge wants. |
-| Silent 95000042 | The network loses a pulse, and the owner dies before it saves the answer to the re-INVITE that follows. The heir bills to the last saved sign, 1.2 s less than the judge wants. This came with [the shorter bill](vanished-end-on-a-connection-billed-to-a-fault.md#the-shorter-bill). |
+| Seed | Cause | What was tried |
+|---|---|---|
+| Drain 91000942, a doubt that the judge finds needless | The network loses a muted caller's ACK and the next copy of our 200, so the bill starts 1.15 s late. A later drain adds the doubt. | Ignoring lapses that begin well after the ACK removed the doubt, and left a short bill without one. That is worse, and was undone. |
+| Office 95000331, the same | Both servers drain, so the owner stops with its call 50 ms after the caller's ACK, which is not yet saved. The judge sees no fault, since the addresses are unserved for only 0.3 s. | Only traced. The heir cannot know of that ACK, so I think that the doubt is right. |
+| Answered 95000557, 1.6 s short | The ACK dies with the owner. The heir stalls for 2 s, and gives the caller a new anchor without hearing from the old one. | Taking a dropped anchor's reports as a sign of the answer changed nothing, and was undone. That anchor probably has to be asked. |
+
+These two are fixed, and `TestHeirBillsFromWhatWasKeptOrSaved` plays them.
+
+| Seed | Cause | Change |
+|---|---|---|
+| Silent 95000042, 1.2 s short | A lost pulse was saved with the re-INVITE that followed it, and the answer to that only later. This came with [the shorter bill](vanished-end-on-a-connection-billed-to-a-fault.md#the-shorter-bill). | That answer is saved at once. |
+| Silent 97000200, 98000643 and 98000718, up to 1.14 s more than could be known | An end vanished between its last pulse and a fault, and was billed until the fault. | Without a BYE it is billed half a pulse less, 0.35 s. A bound at its last answer changed nothing, since an heir lacks that. |

@@ -68,8 +68,12 @@ func (e *Evidence) end() Moment {
 		return sent.Sooner(Exactly(e.GoneBy))
 	}
 	m := Moment{Earliest: e.proved(), At: e.Known(), Latest: e.GoneBy}
-	if e.Silence == Unwatched && !e.found(saidBye) { // It may as well have gone before a fault as in it.
-		m.At = txn.Latest(m.Earliest, e.echo())
+	switch sign := txn.Latest(m.Earliest, e.echo()); {
+	case e.found(saidBye):
+	case e.Silence == Unwatched: // It may as well have gone before a fault as in it.
+		m.At = sign
+	case e.Silence == Pulsed: // Or since its last pulse, which is not stored. The middle halves the error.
+		m.At = txn.Latest(sign, m.At.Add(-probeOften/2))
 	}
 	if e.GoneBy.Sub(m.At) < closeEnough {
 		m.At = e.GoneBy

@@ -235,3 +235,37 @@ A further model, which had written none of them, read that reader's own changes.
 
 `TestLabSharesAgainstARunningCluster` failed 8 runs of 54 for a missing re-INVITE. In each, the heir had answered a ringing call, and the observer saw the fence 7 to 283 ms after that 200, so the judge took the answer for the old owner's.
 A model that had not written the change agreed that the rule was wrong. It refused a first mend, which allowed 250 ms after any fault, as both too short and too loose. As it proposed, the judge now compares with the time of the fault if that ended the process, and a test has both outcomes.
+
+## From 98bdba91 to 82634925
+
+The changes were read, not run. Those that only add cases are left out.
+
+| Change | Why it was made | Verdict |
+|---|---|---|
+| Simulation: `passesForUnseen` | A silent end whose BYE a fault took looks like one that vanished. | **A new excuse.** Such a bill may now be up to 32 s shorter than was demanded, though within its doubt. It replaces a wider excuse for long bills, and the manual states the cost, but it breaks the rule. |
+| Simulation: `hears` | A new story passes calls between tenants. | No existing plan is eased. But the new plans turn the check for audio that reaches another tenant **off altogether**, not just for the intended pair. |
+| Simulation: the rest of `knownLeaving`, and `disturbedIn` | Their allowances were too wide. | Stricter. |
+| Simulation: four other seeds in the open test | The old four pass. | Sound, but no test plays the old four now, and nobody knows why they pass. Add them to an ordinary test. |
+| Lab: `inherited` | Audio relayed after a hand-over was counted as sent after a loan. | A right correction, since P3 allows that second. **Wider than needed:** it does not ask whether the hand-over was planned. A later check still covers takeovers. |
+| Lab: a gap ends before the far end's pause | A stall's loss was charged to a later drain. | Sound. The silence that is counted is the same. |
+| Lab: a supervisor's browser gets time for its handshake | The handshake counted as a gap. | Sound. Other browsers already had that documented time. |
+| Audit: scripts after a party has timed out | They dated a call's end from a hang-up that sent nothing. | Sound. No rule changed, and the caller must still be cleared or ring on. The bug's note has an untraced whisper that a carrier heard. |
+| `scripts/races` ignores waits in etcd's transactions | A failed root's database is locked on purpose. | **Eased more than needed.** It would also hide a real deadlock there in a healthy member. |
+| `scripts/slow` | Two bugs were fixed. | Stricter: two allowed breaches are gone. |
+| `test/open/bugs.txt` | Bugs were fixed and found. | Follows the journal. The drain between cut sites passed twice and failed three times on crowded cores, so it needs a quiet run. |
+| Menus with real phones: two outcomes after a drain | A drain may now leave an entry whole. | **Weaker.** The old demand was wrong, but the test passes if every drain asks again, and no longer looks at whether keys went by INFO, which loses none. Wrong digits still fail. |
+| Real phones: paced keys, a late account, the wait for the beep | Habits of the phones, and a late greeting. | No assertion changed. The wait for the beep may now be twice as long, and linphone's keys come more slowly. Neither is a promised time. |
+| A menu's forward into an open room | The caller hears another prompt. | As strict, with more cases. |
+| A stranded call's record is tested at level 3 | No estimate is made below that. | Sound. A second test covers level 2. |
+| `TestDial` for two numbers that point at each other | The hunt finds the loop now. | As strict, with the new test for the refusal. |
+| A re-INVITE without SDP to a browser, and the crossed hold | The fix for JsSIP sends one. | Sound and narrow. The browser's test is stricter. |
+| Tape with a hung store, and a refused recording | A slow store now loses nothing. | Stricter on loss. The old demands are kept for a full memory and a full disk. |
+| `sound-soak` | Full disks refuse a recording's start. | Narrower on the whole, and the script is new. Its new excuse runs up to 15 s past the fault. |
+| Import fixtures without their restricted cell | Such a row now refuses the file. | As strict, with the new test. |
+| The script on import mistakes marks a row | A row of bare words looks like a header. | Eased from the finder's version: that sheet is still refused, with advice. |
+| The script on premium numbers drops +44 844 | 084 is left open on purpose. | Eased from the finder's version, and in the manual. The unit test for 0843 came with the same fix, so it is no precedent. |
+| The script on roll-backs starts from ca0c8924 | It no longer reached its check. | Sound, though it no longer tries the build that first failed. |
+| S34 in the scripts' list of promises | Ringing calls now outlast a long outage. | Follows the product. |
+| Fake ledger's turns, stricter mail relay, kits, new signatures | They follow the code. | Nothing is eased. |
+
+After this reading, `scripts/races` was narrowed to two locks, and `TestSeedsThatHadImpreciseBills` took the four old seeds.

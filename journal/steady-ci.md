@@ -154,4 +154,4 @@ The test took any text with "on hold" for success, which the page's message for 
 
 ## A deadlock that was none
 
-On a crowded machine `scripts/races` reached its time limit, and failed for two goroutines that had waited five minutes for etcd's read lock. No goroutine held it. A member takes that lock for good when it abandons a failed root, so that nothing of it touches its successor's database. The script now leaves out waits for that database's own locks. The deadlock that it was written for was on other locks, and still fails it.
+On a crowded machine `scripts/races` reached its time limit, and failed for two goroutines that had waited five minutes for etcd's read lock. No goroutine held it. A member takes that lock for good when it abandons a failed root, so that nothing of it touches its successor's database. The script now leaves out waits for that lock, and for the one on commits that queue behind it. A holder of either that is itself stuck on another lock still shows. The deadlock that it was written for was on other locks, and still fails it.

@@ -299,6 +299,9 @@ func (in *Incoming) acked(s Side, req *sipgo.Request) {
 
 func (in *Incoming) pracked(s Side, req *sipgo.Request) Reply {
 	rack := strings.Fields(sip.Value(req, "RAck"))
+	if s.State == Up && !s.Ours && (in == nil || in.Kind == Reinvite) && len(rack) > 0 && len(req.Body()) == 0 {
+		return Reply{Status: sipgo.StatusOK} // Its ACK has overtaken it, and 481 could make the end hang up (RFC 3262 §3).
+	}
 	if in == nil || in.RSeq == 0 || len(rack) == 0 || rack[0] != strconv.FormatUint(uint64(in.RSeq), 10) {
 		return Reply{Status: sipgo.StatusCallTransactionDoesNotExists}
 	}

@@ -1,0 +1,13 @@
+# A hook that fails but takes effect leaves a drained address unserved for 21 s
+
+**Open.**
+
+**Who found it.** A model that tested the fresh fixes to hooks and had written none of them.
+
+**How it shows.** A server with five phones is drained as the cloud's API goes down. An heir's hook exits 1, but the cloud carries its request out 2 s later. Four of ten emergency calls were not connected in 5 s. With ten phones the holder is fenced as cut off, and the calls pass.
+
+**Cause.** The offer is withdrawn after 1 s, and the heir stops watching for packets. `floating.Reclaim` takes the address to have stayed, even when nothing arrives. This may have come with [the fix for a cloud that is down](fence-drain-in-cloud-outage-strands-address.md); the build before that was not tried.
+
+**Fix.** None was tried yet.
+
+**Test.** `test/repro/fence-failed-hook-that-took-effect-strands-address`

@@ -40,8 +40,15 @@ The three findings in that list were the audit's own. In all seven bills a calle
 An overloaded run showed a fourth flaw. A caller spent 207 s in a menu, so the group's phones took it for the same caller's next call, and the audit reported crossed audio and double INVITEs. They now expect a menu's call for as long as it can take.
 That run also had 15 short bills, of which four were read: three had a doubt that covered them, and one was 2 s short without any.
 
-One run since, with six outages and 1,624 calls, had no wrong length. It shared its cores with builds, and still failed on these, none of which was traced:
+One run since, with six outages and 1,624 calls, had no wrong length. It shared its cores with builds, and still failed on these, of which only the whisper was traced:
 
 - A browser's connection carried nothing after an outage, and broke about 50 s later.
 - A carrier heard a supervisor's whisper.
 - Two queues' waits were flagged, two bills had a needless doubt, and one more lamp was stale.
+
+## The whisper, traced
+
+The finding was the audit's own: it gave the agent and the supervisor the same tone, 35. It deals 32 tones in turn, the supervisor's before the call rings and the agent's afterwards. The outage held the INVITE up for 31.5 s, and the count came round meanwhile.
+The carrier heard that tone in one unbroken stream, which began 33 ms before the supervisor dialled, so it was the agent's. No other call of the run had a listener and a speaker with one tone. No call was handed to the agent.
+
+The audit is not fixed yet. `whisper` in audit/traffic/mixes.go should take its three tones in one step, and so should `room`, which can meet the same flaw.

@@ -22,3 +22,16 @@ The first comparison measured the relay for 2 s. The fixes were not measured one
 Setting up a call costs what it did. **The relay carried fewer calls in all six pairs**, by 9% and 11% at the medians. The cause was not traced. The gate's further lookup for loans is only in the second comparison, so it cannot be all of it.
 
 The second run of 5eaeefac **failed**, with ten stale packets or requests and one wrong bill. Its cores waited 362 s for their host, against 2 to 73 s in the other runs, and the lab itself ran 2.3 s late. That fits [the open bug of starved machines](bugs/starved-cluster-loses-calls.md), but its logs were not kept.
+
+## A third comparison
+
+| | ca0c8924 | d5b8809b |
+|---|---|---|
+| CPU for a call, ms | 3.14, 2.89, 2.96 | 2.96, 3.00, 3.11 |
+| Set-up at p99, ms | 329, 75, 77 | 94, 104, 126 |
+| Relayed calls for each core | 1,866, 2,139, 1,724 | 1,711, 1,673, 1,646 |
+| The phones' own cost without a relay, µs for a packet | 7.1, 6.8, 7.7 | 7.9, 7.8, 8.2 |
+| Worst silence after a server's loss, ms | 147, 103, 92 | **501** (void), 136, 172 |
+| Time that the cores waited for their host, s | 106, 16, 22 | 160, 5, 136 |
+
+The relay is again about 10% behind. But packets that pass no relay cost 11% more in the same runs, so the cause may lie outside it. The silence was longer in all three pairs, once on the quieter host; that was not traced.

@@ -1,0 +1,20 @@
+# The small scenarios and the scripts, run again
+
+Each scenario ran once with the seed 730113, on five to eight cores of a machine that did other work too. The build was 98bdba91, or one of about 72520018 where the row says "later".
+
+| Scenario | Result |
+|---|---|
+| `browsers`, `slow-disks`, `small-rooms`, `small-wss-and-ipv6`, `starved-members`, `sites-cut-and-loss`, `sites-flapping-link`, `sites-lossy-link`, `sites-one-way-link`, `sites-pair-cut`, `sites-subnets`, `sites-subnets-cut`, `sites-uplink`, `sites-uplinks-in-turn` | Passed. |
+| `disks`, `false-death`, `majority-loss`, `site-loss` | Passed later. |
+| `sites-bgp`, `sites-segment` | Failed, with 503 for 135 and 33 of the lab's probing calls, at a load of over 200. Both passed later, at a load of 40. |
+| `small-recordings`, `contact-centre` | Failed, for a drain's gap of 485 ms and an offer 1.8 s late. The lab itself ran too late in both. They were not repeated. |
+| `half-failures` | Void. |
+| `very-slow-moves` | Failed by [an error of the lab](attempts-moves.md). |
+
+`small-contact-centre` and `small-site-loss` each passed 12 runs of 12 on busy cores before CI took them.
+
+Of 151 scripts on the store, trunks, sound, stress and histories, 148 said ok at 53207820.
+
+- `history-deaf-home-bills-without-doubt` showed its bug once, on shared cores, and said ok when it was repeated. That was not traced.
+- `store-rescue-crowded-out-by-copies` twice had a listing refused with "the store does not answer", and then passed. Its one run on 98bdba91 passed. That was not traced either.
+- `store-forced-learner-crashes` no longer reaches its check, on 98bdba91 too, since it never sees the member as a learner in both logs.

@@ -1,0 +1,11 @@
+# With many browsers at full size, a drain leaves gaps of over 200 ms
+
+**Open.**
+
+**Who found it.** The lab, on a machine that ran nothing else.
+
+**How it shows.** At 848f70c1 the longest gap was 343 ms, and the lab ran 421 ms late at most.
+
+**Cause.** It was not traced, and no fix was tried.
+
+**Test.** `test/open/scenario harborline-browsers --seed 279960`

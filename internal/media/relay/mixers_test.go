@@ -80,8 +80,8 @@ func TestARoomGoesOnAtWhoeverRelaysItsAddress(t *testing.T) {
 		},
 		"drain that waits for the store": func(_ *site, lost, heir *server) {
 			lost.Release(lost.ip, heir.config.Incarnation)
-			lost.mu.Lock()
-			defer lost.mu.Unlock()
+			lost.Relay.mu.Lock()
+			defer lost.Relay.mu.Unlock()
 			yielding := lost.tenures[lost.ip]
 			yielding.since += time.Hour // However slow the machine is.
 			lost.tenures[lost.ip] = yielding

@@ -35,6 +35,12 @@ func (in *incarnation) Draw(ip netip.Addr, _ ident.Epoch) cluster.Progress {
 // Abandon implements holder.Network.
 func (in *incarnation) Abandon(ip netip.Addr) { delete(in.askedAhead, ip) }
 
+// Watch implements holder.Network. Draw tells of every arrival.
+func (in *incarnation) Watch(netip.Addr) (stop func()) { return func() {} }
+
+// Unclaimed implements holder.Network.
+func (in *incarnation) Unclaimed(ip netip.Addr) bool { return !in.node.draws(ip) }
+
 // Yield implements holder.Network.
 func (in *incarnation) Yield(ip netip.Addr) bool {
 	return in.Drawn(ip) && in.world.now >= in.reclaimedUntil

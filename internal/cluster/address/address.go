@@ -45,6 +45,8 @@ type Ahead interface {
 	// StandIn is Draw for a standby, which also answers the neighbours that ask for the address.
 	StandIn(ip netip.Addr, epoch ident.Epoch)
 	Abandon(ip netip.Addr)
+	// Watch calls OnArrived while packets come for an abandoned address, since a request that failed may yet take effect.
+	Watch(ip netip.Addr) (stop func())
 	// Yield stops asking for a held address, which is still served. It refuses while a request may be under way.
 	Yield(ip netip.Addr) bool
 	// Idle reports whether packets have stopped coming for a yielded address.
@@ -52,6 +54,8 @@ type Ahead interface {
 	// Reclaim undoes Yield. If the heir's requests were refused, or while packets still come, the address needs no
 	// request to stay here, and so one that fails is no Fault.
 	Reclaim(ip netip.Addr, refused bool)
+	// Unclaimed reports whether every request since the last Reclaim has failed.
+	Unclaimed(ip netip.Addr) bool
 }
 
 // Gate is the part of an incarnation's gate that addresses need.

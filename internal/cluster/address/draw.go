@@ -80,7 +80,7 @@ func (f *floating) startDraw(ip netip.Addr, epoch ident.Epoch, held bool, unseen
 // fetch is startDraw for an address that is elsewhere, and so has arrived with its first packet.
 func (f *floating) fetch(ip netip.Addr, epoch ident.Epoch, held bool) *draw {
 	d := f.startDraw(ip, epoch, held, f.move.Longest)
-	if f.move.Longest > 0 {
+	if d.arrived.Store(time.Since(f.strayed[ip]) < idleAfter && held); f.move.Longest > 0 {
 		f.running.Go(func() {
 			err := watchArrivals(d.ctx, ip, func() bool {
 				if d.arrived.Store(true); f.onArrived != nil {
@@ -150,6 +150,36 @@ func (f *floating) Abandon(ip netip.Addr) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.takeAhead(ip, 0)
+}
+
+// Watch implements Ahead. Where packets cannot be seen, no invitation lasts long enough to be withdrawn.
+func (f *floating) Watch(ip netip.Addr) (stop func()) {
+	ctx, stop := context.WithCancel(f.watching)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.stopped {
+		return stop
+	}
+	f.running.Go(func() {
+		_ = watchArrivals(ctx, ip, func() bool {
+			f.mu.Lock()
+			f.strayed[ip] = time.Now()
+			f.mu.Unlock()
+			if f.onArrived != nil {
+				f.onArrived(ip)
+			}
+			return clock.Pause(ctx, lookEvery)
+		})
+	})
+	return stop
+}
+
+// Unclaimed implements Ahead.
+func (f *floating) Unclaimed(ip netip.Addr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t := f.tenures[ip]
+	return t != nil && t.draw != nil && t.draw.asking.failure() != nil && !t.draw.toldFor(0)
 }
 
 // Yield implements Ahead.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,5 +139,22 @@ func TestAHookMayRunForLongerThanAMoveTakes(t *testing.T) {
 		if timeout := hookTimeout(config.Addresses{Mode: config.ModeHook, MoveTime: setting}.Move()); timeout < 2*move {
 			t.Errorf("with a move_time of %v, the hook is killed after %v", setting, timeout)
 		}
+	}
+}
+
+func TestAnAddressThatAFailedRequestHasBroughtIsServedWithoutTheHook(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	c := newCloud(t, time.Minute)
+	var seen atomic.Bool
+	c.onArrived = func(netip.Addr) { seen.Store(true) }
+	nettest.Must(t, os.WriteFile(c.requests+".denied", nil, 0o600))
+	c.Watch(service) // Close ends it.
+	eventually(t, "arrival", func() bool { c.deliver(service); return seen.Load() })
+	nettest.Must(t, c.Hold(service, 2))
+	eventually(t, "a failed request", func() bool { return c.Unclaimed(service) })
+	if err := c.Fault(service); err != nil || !c.Drawn(service) {
+		t.Errorf("the address is not drawn; its fault: %v", err)
 	}
 }

@@ -58,10 +58,14 @@ type floating struct {
 	released func(t *tenure)
 	closed   func()
 
+	watching     context.Context // The parent of each Watch.
+	stopWatching context.CancelFunc
+
 	running sync.WaitGroup
 	mu      sync.Mutex
-	tenures map[netip.Addr]*tenure // The latest of each address.
-	ahead   map[netip.Addr]*draw   // Of addresses that are not held yet.
+	tenures map[netip.Addr]*tenure   // The latest of each address.
+	ahead   map[netip.Addr]*draw     // Of addresses that are not held yet.
+	strayed map[netip.Addr]time.Time // When Watch last saw a packet for each.
 	stopped bool
 	done    chan struct{} // Closed by Close.
 }
@@ -96,8 +100,10 @@ func (o *outcome) failure() error { return *cmp.Or(o.last.Load(), new(error)) }
 func newFloating(c Config) (*floating, error) {
 	f := &floating{
 		gate: c.Gate, log: c.Log, restored: c.OnRestored, giving: c.Giving, onArrived: c.OnArrived, move: c.Move(), unfit: c.Link.Fault,
-		tenures: map[netip.Addr]*tenure{}, ahead: map[netip.Addr]*draw{}, done: make(chan struct{}), unrouted: func(netip.Addr) error { return nil },
+		tenures: map[netip.Addr]*tenure{}, ahead: map[netip.Addr]*draw{}, strayed: map[netip.Addr]time.Time{},
+		done: make(chan struct{}), unrouted: func(netip.Addr) error { return nil },
 	}
+	f.watching, f.stopWatching = context.WithCancel(context.Background())
 	if c.Interface == "" {
 		return f, nil
 	}
@@ -224,6 +230,7 @@ func (f *floating) Close() {
 	f.mu.Lock()
 	first := !f.stopped
 	f.stopped = true
+	f.stopWatching()
 	for _, t := range f.tenures {
 		t.leave()
 	}

@@ -28,6 +28,8 @@ const (
 type Network interface {
 	Draw(ip netip.Addr, epoch ident.Epoch) cluster.Progress
 	Abandon(ip netip.Addr)
+	Watch(ip netip.Addr) (stop func())
+	Unclaimed(ip netip.Addr) bool
 	Yield(ip netip.Addr) bool
 	Idle(ip netip.Addr) bool
 	Reclaim(ip netip.Addr, refused bool)
@@ -41,18 +43,25 @@ type invitation struct {
 	failingSince   time.Time
 }
 
+// lookout is an heir's for an invitation that has been withdrawn: a request that seemed to fail may yet take effect.
+type lookout struct {
+	*invitation
+	stop func()
+}
+
 // Invitations are those that the server has made and those that it has accepted.
 type Invitations struct {
 	*Mover
 	network        Network
 	made, accepted map[netip.Addr]*invitation
+	withdrawn      map[netip.Addr]lookout
 	shunned        map[ident.Incarnation]time.Time // Until when.
 }
 
 // NewInvitations has the mover's planned moves begin with an invitation, if moves are slow.
 func NewInvitations(mover *Mover, network Network) *Invitations {
 	mover.invitations = &Invitations{
-		Mover: mover, network: network,
+		Mover: mover, network: network, withdrawn: map[netip.Addr]lookout{},
 		made: map[netip.Addr]*invitation{}, accepted: map[netip.Addr]*invitation{}, shunned: map[ident.Incarnation]time.Time{},
 	}
 	return mover.invitations
@@ -88,11 +97,15 @@ func (v *Invitations) Receive(from ident.Incarnation, message peer.Invitation) {
 	if message.Progress != 0 {
 		if i := v.made[ip]; i != nil && i.other == from && i.epoch == message.Epoch && v.stands(ip, i) {
 			v.answered(ip, i, message.Progress)
+		} else if message.Progress == cluster.Arrived {
+			v.strayed(ip, &invitation{other: from, epoch: message.Epoch})
 		}
 		return
 	}
 	switch i := (&invitation{other: from, epoch: message.Epoch, heardAt: v.Now()}); {
 	case i.epoch == 0 && v.accepted[ip] != nil && v.accepted[ip].other == from:
+		v.accepted[ip].since = v.Now()
+		v.withdrawn[ip] = lookout{v.accepted[ip], v.network.Watch(ip)}
 		v.abandon(ip)
 	case v.View.Addresses[ip].Epoch >= i.epoch:
 	case !v.addresses.Move.Slow():
@@ -100,6 +113,7 @@ func (v *Invitations) Receive(from ident.Incarnation, message peer.Invitation) {
 	case v.Draining() && v.accepted[ip] == nil:
 		v.send(ip, i, cluster.Failing)
 	default:
+		v.endLookout(ip)
 		v.accepted[ip] = i
 		v.Report(ip)
 	}
@@ -109,6 +123,27 @@ func (v *Invitations) Receive(from ident.Incarnation, message peer.Invitation) {
 func (v *Invitations) Report(ip netip.Addr) {
 	if i := v.accepted[ip]; i != nil && !v.addresses.Holds(ip) {
 		v.send(ip, i, v.network.Draw(ip, i.epoch))
+	} else if l, watches := v.withdrawn[ip]; watches {
+		v.send(ip, l.invitation, cluster.Arrived)
+	}
+}
+
+// strayed lets an address follow its packets to an heir that had failed, unless a later request is to move them again.
+func (v *Invitations) strayed(ip netip.Addr, to *invitation) {
+	next := v.made[ip]
+	if !v.stands(ip, to) || !v.View.Live(to.other) || !v.network.Unclaimed(ip) || next != nil && next.failingSince.IsZero() {
+		return
+	}
+	if next != nil {
+		v.send(ip, &invitation{other: next.other}, 0)
+	}
+	v.answered(ip, to, cluster.Arrived)
+}
+
+func (v *Invitations) endLookout(ip netip.Addr) {
+	if l, watches := v.withdrawn[ip]; watches {
+		l.stop()
+		delete(v.withdrawn, ip)
 	}
 }
 
@@ -159,6 +194,11 @@ func (v *Invitations) Check() {
 	for _, ip := range slices.SortedFunc(maps.Keys(v.accepted), netip.Addr.Compare) {
 		if i := v.accepted[ip]; v.View.Addresses[ip].Epoch >= i.epoch || v.Now().Sub(i.heardAt) > unlinked {
 			v.abandon(ip)
+		}
+	}
+	for ip, l := range v.withdrawn {
+		if v.View.Addresses[ip].Epoch >= l.epoch || v.left(l.invitation) <= 0 {
+			v.endLookout(ip)
 		}
 	}
 }

@@ -66,6 +66,8 @@ type Server struct {
 	NoStandby bool `cbor:"184,keyasint,omitzero" level:"3"`
 	// Reaches names the trunks of others that are down, but whose carriers answer this server.
 	Reaches []string `cbor:"185,keyasint,omitempty" level:"3"`
+	// Misses names the trunks that must keep off its addresses, which cannot move, since their carriers answer only others.
+	Misses []string `cbor:"195,keyasint,omitempty" level:"3"`
 	// Tries, while its ends are silent, counts the holders in a row that have found them so.
 	Tries uint8          `cbor:"183,keyasint,omitzero" level:"2"`
 	Rev   store.Revision `cbor:"-"`

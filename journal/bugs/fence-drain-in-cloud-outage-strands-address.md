@@ -12,4 +12,4 @@
 
 **Test.** `TestAnAddressThatItsHeirCouldNotDrawStaysInServiceWithoutTheHook` and `TestAnAddressWhoseHeirWasLostNeedsTheHookOnlyIfNothingArrives`. `test/repro/fence-drain-in-cloud-outage-strands-address` failed none of 14 calls, with failing hooks and with hanging ones.
 
-**Cost.** If an heir's hook fails but its request takes effect later, and the holder's hook fails too, the holder now learns that only from its silent ends.
+**Cost.** If an heir's hook fails but its request takes effect later, and the holder's hook fails too, the holder learnt that only from its silent ends, until [a further fix](fence-failed-hook-that-took-effect-strands-address.md).

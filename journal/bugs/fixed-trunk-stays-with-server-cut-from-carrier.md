@@ -1,13 +1,16 @@
-# With fixed addresses, a trunk stays with a server that is cut from its carrier
+# With fixed addresses, a trunk stayed with a server that was cut from its carrier
 
-**Open.**
+**Fixed.**
 
 **Who found it.** A model that tested the trunks, and had written none of them.
 
-**How it shows.** A trunk that is pinned to no address stays down, although two other servers reach its carrier. Its calls get 503.
+**How it showed.** A trunk stayed down, although two other servers reached its carrier. Its calls got 503.
 
-**Cause.** Only the trunk's address is ever passed on, and a fixed one cannot move. The trunk itself would have to take another address. No fix has been tried.
+**Cause.** Only the trunk's address was ever passed on, and a fixed one cannot move. Nor did any other server probe the carrier of such a trunk.
 
-**Test.**
+**Fix.** Others probe it now. A holder that is outdone names the trunk in its entry, and the trunk takes the address of a server that the carrier answers. The first goes on probing, and withdraws the name once it is answered.
+A trunk with an `address` moves too, as it does when that server is lost, and returns afterwards.
 
-    test/repro/trunks-address-returns-to-server-cut-from-carrier --fixed
+**Test.** `TestAServerWithAFixedAddressSendsATrunkAwayWhileItsCarrierAnswersOnlyOthers`, `TestATrunkLeavesAFixedAddressThatIsCutFromItsCarrier` and `test/repro/trunks-address-returns-to-server-cut-from-carrier --fixed`.
+
+**Cost.** A server's entry has a new field, from level 3.

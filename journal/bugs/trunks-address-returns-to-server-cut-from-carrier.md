@@ -1,6 +1,6 @@
 # A trunk returned to a server that was still cut from its carrier
 
-**Fixed.** [Fixed addresses](fixed-trunk-stays-with-server-cut-from-carrier.md) are another bug.
+**Fixed.** [Fixed addresses](fixed-trunk-stays-with-server-cut-from-carrier.md) were another bug.
 
 **Who found it.** A model that tested the trunks, and had written none of them.
 

@@ -17,7 +17,8 @@ import (
 )
 
 // A trunk's owner cannot tell a carrier that is down from a cut of its own way there, and every server's calls depend on
-// that way. So a few others ask the carrier too, and the trunk's address moves if it answers them.
+// that way. So a few others ask the carrier too, and the trunk's address moves if it answers them. If the address cannot
+// move, the trunk takes another.
 const (
 	seconders = 3
 	// The owner may be the last to hear from a carrier that has only just returned, by up to ownersLag.
@@ -38,11 +39,13 @@ func (r *Reach) askOthersCarriers() {
 		return
 	}
 	r.Entry.LostTrunks = slices.DeleteFunc(r.Entry.LostTrunks, r.mayHaveBack)
+	maps.DeleteFunc(r.Entry.Misses, func(name string, since time.Time) bool { return r.Now().Sub(since) >= firstRest && r.mayHaveBack(name) })
 	before := r.opinions
 	r.secondedAt, r.opinions = r.Now(), map[string]*opinion{}
 	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
 		trunk := r.View.Trunks[name]
-		if (!trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP])) && !slices.Contains(r.Entry.LostTrunks, name) {
+		lost := slices.Contains(r.Entry.LostTrunks, name) || !r.Entry.Misses[name].IsZero()
+		if !lost && (!trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP])) {
 			continue
 		}
 		flows, own := r.Trunks.AllFlows(name), r.Addresses.Usable(trunk.IP)
@@ -70,10 +73,11 @@ func (r *Reach) mayHaveBack(name string) bool {
 	return !exists || o != nil && o.answers || trunk.Down() && r.Now().Sub(r.Entry.GaveUpAt) >= r.Entry.Rest
 }
 
-// seconds reports whether this server is one of the few that could serve an address and follow its holder in a ring.
+// seconds reports whether this server is one of the few that could serve an address's trunks and follow its holder in a ring.
 func (r *Reach) seconds(address cluster.Address) bool {
+	moves := r.View.CanMove(address)
 	able := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
-		return s.Incarnation == address.Holder || !s.Sound() || !s.CanServe(address)
+		return s.Incarnation == address.Holder || !s.Sound() || moves && !s.CanServe(address)
 	})
 	slices.SortFunc(able, func(a, b cluster.Server) int {
 		return cmp.Compare(a.Incarnation-address.Holder, b.Incarnation-address.Holder)
@@ -111,16 +115,30 @@ func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
 		case trunk.IP != address.IP:
 		case !trunk.Down():
 			t.trunksWorked[name] = true
-		case t.trunksWorked[name] || t.refusals == 1:
+		case t.trunksWorked[name] || t.refusals == 1 || !s.View.CanMove(address):
 			if slices.ContainsFunc(s.View.SortedServers(), func(other cluster.Server) bool { return !other.Fenced && slices.Contains(other.Reaches, name) }) {
 				t.outdone = append(t.outdone, name)
 			}
 		}
 	}
-	if t.outdoneAt = cmp.Or(t.outdoneAt, s.Now()); len(t.outdone) == 0 || !s.Service.Drawn(address.IP) { // No answer comes to one on its way.
+	switch t.outdoneAt = cmp.Or(t.outdoneAt, s.Now()); {
+	case len(t.outdone) == 0 || !s.Service.Drawn(address.IP): // No answer comes to one on its way.
 		t.outdoneAt = time.Time{}
-	} else if s.Now().Sub(t.outdoneAt) > ownersLag && s.Plan.Relief(address) != 0 {
+	case s.Now().Sub(t.outdoneAt) <= ownersLag:
+	case !s.View.CanMove(address):
+		s.miss(t.outdone)
+	case s.Plan.Relief(address) != 0:
 		return errNoCarrier
 	}
 	return nil
+}
+
+// miss has trunks take the address of a server that their carriers answer.
+func (s *Serving) miss(trunks []string) {
+	if s.Entry.Misses == nil {
+		s.Entry.Misses = map[string]time.Time{}
+	}
+	for _, name := range trunks {
+		s.Entry.Misses[name] = s.Now()
+	}
 }

@@ -96,3 +96,23 @@ func TestAServerThatHasLostACarrierAsksForWorkOnlyOnceThatAnswersIt(t *testing.T
 		o.silence(func(sip.Flow) bool { return false })
 	}
 }
+
+func TestAServerWithAFixedAddressSendsATrunkAwayWhileItsCarrierAnswersOnlyOthers(t *testing.T) {
+	o, others := newOffice(t, 6, 0), netip.MustParseAddr("192.0.2.200")
+	o.View.Addresses[four.Addr()] = cluster.Address{IP: four.Addr(), Home: "first", Holder: 1, Epoch: 1, Fixed: true}
+	edited(1, func(s *cluster.Server) { s.Name = "first" })(o.View)
+	o.trunkIsDownAt(four.Addr())
+	o.silence(func(flow sip.Flow) bool { return flow.Remote == carrier.Remote })
+	other := o.View.Servers[2]
+	other.Reaches = []string{""}
+	o.View.Servers[2] = other
+	o.loop.Advance(2 * ownersLag)
+	o.View.Addresses[others] = cluster.Address{IP: others, Holder: 2, Epoch: 1}
+	o.View.Trunks[""] = cluster.Trunk{IP: others, Hosts: []cluster.TrunkHost{{Remote: carrier.Remote, Answered: true}}}
+	for _, cut := range []bool{true, false} {
+		if o.loop.Advance(2 * firstRest); len(o.Entry.Misses) == 1 != cut || len(o.givenUp) > 0 {
+			t.Errorf("cut: %t; it misses %v, and gave up %v", cut, o.Entry.Misses, o.givenUp)
+		}
+		o.silence(func(sip.Flow) bool { return false })
+	}
+}

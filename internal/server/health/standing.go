@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -38,6 +39,8 @@ type Findings struct {
 	Rest                 time.Duration
 	// LostTrunks are those for which Serving has given an address up, until Reach finds that their carriers answer again.
 	LostTrunks []string
+	// Misses is the same for trunks that had to leave an address which cannot move, each with when that was.
+	Misses map[string]time.Time
 	// Unrouted is Serving's too.
 	Unrouted string
 	// Stored says that the store has taken a heartbeat of this incarnation.
@@ -71,6 +74,7 @@ func (e *Entry) Publish() {
 	was := e.View.Servers[e.Self]
 	self := e.View.Locate(was, e.Located)
 	self.Ends, self.ProbesWork, self.Reaches = e.Ends, e.ProbesWork, e.Reaches
+	self.Misses = slices.Sorted(maps.Keys(e.Misses))
 	if e.View.Level >= level.Two {
 		self.MixersFull, self.Unrouted = e.MixersFull, e.Unrouted
 	}

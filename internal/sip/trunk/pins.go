@@ -13,7 +13,7 @@ import (
 
 // choosePins returns the address that each trunk should have: the operator's choice if it will last, else
 // the present one if that will, else the one whose holder has the fewest trunks. Servers with the same view
-// choose alike, and conditional writes settle the rest.
+// choose alike, and conditional writes settle the rest. A trunk keeps off a server that its carrier does not answer.
 func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.Addr {
 	pins := make(map[string]netip.Addr, len(trunks))
 	byAddress, byHolder := map[netip.Addr]int{}, map[ident.Incarnation]int{}
@@ -25,7 +25,7 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 	lasts := func(ip netip.Addr) bool { return view.Reachable(ip) && !view.Leaving(ip) }
 	families := map[string]netip.Addr{}
 	suits := func(name string, ip netip.Addr) bool { // A trunk needs an owner even if no address suits.
-		return inet.SameFamily(ip, families[name]) || !view.HasFamily(families[name])
+		return (inet.SameFamily(ip, families[name]) || !view.HasFamily(families[name])) && !missedAt(view, ip, name)
 	}
 	var loose []string
 	for _, trunk := range trunks {
@@ -48,10 +48,19 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 	})
 	for _, name := range loose {
 		if suited := slices.DeleteFunc(slices.Clone(usable), func(a cluster.Address) bool { return !suits(name, a.IP) }); len(suited) > 0 {
+			unproven := func(a cluster.Address) bool { return !slices.Contains(view.Servers[a.Holder].Reaches, name) }
+			if proven := slices.DeleteFunc(slices.Clone(suited), unproven); len(proven) > 0 {
+				suited = proven
+			}
 			pin(name, slices.MinFunc(suited, func(a, b cluster.Address) int {
 				return cmp.Or(cmp.Compare(byHolder[a.Holder], byHolder[b.Holder]), cmp.Compare(byAddress[a.IP], byAddress[b.IP]))
 			}).IP)
 		}
 	}
 	return pins
+}
+
+// missedAt reports whether an address's holder has found that the trunk's carrier answers only other servers.
+func missedAt(view *cluster.View, ip netip.Addr, trunk string) bool {
+	return slices.Contains(view.Servers[view.Addresses[ip].Holder].Misses, trunk)
 }

@@ -86,7 +86,11 @@ func (p *Provisioning) attempt(ctx context.Context, change directory.Change, opt
 			return Outcome{}, err
 		}
 	}
+	change.Abandoned = ctx.Err
 	next, diff, refusal := base.snapshot.With(change)
+	if err := ctx.Err(); err != nil {
+		return Outcome{}, err
+	}
 	if refusal == nil && options.Confirm != nil {
 		if err := options.Confirm(diff); err != nil {
 			return Outcome{}, err

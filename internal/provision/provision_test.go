@@ -162,3 +162,20 @@ func TestTheStoreHoldsNoSecretInTheClear(t *testing.T) {
 		t.Error("another secret opens the provisioning")
 	}
 }
+
+func TestTheWorkOnAChangeEndsWithItsRequest(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	change, checked := phones("acme", 100, "x"), 0
+	for i := range change.Phones {
+		change.Phones[i].Forward = &directory.Forward{Busy: "+12125550100"}
+	}
+	change.CheckForward = func(directory.Directory, string, string, directory.Destination) string {
+		checked++
+		cancel()
+		return ""
+	}
+	if _, err := follow(t, memory.New(), nil).Apply(ctx, change, Options{DryRun: true}); !errors.Is(err, context.Canceled) || checked != 1 {
+		t.Errorf("%d forwards were checked, and the error is %v", checked, err)
+	}
+}

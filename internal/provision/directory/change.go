@@ -44,6 +44,8 @@ type Change struct {
 	Level level.Level `json:"-"`
 	// By is the tenant whose own token makes the change, if any.
 	By string `json:"-"`
+	// Abandoned, if set, returns an error once nobody waits for the change. The work on it then ends.
+	Abandoned func() error `json:"-"`
 
 	rehearsed bool // It is part of a Rehearsal, in which tenants come before their history.
 }
@@ -131,7 +133,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	rows := min(len(change.Phones)+len(change.Numbers), mostExpected)
 	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}, replaced: map[string]reference{}}
 	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
-	e.rehearsed, e.parkings = change.rehearsed, map[string]string{}
+	e.rehearsed, e.parkings, e.abandoned = change.rehearsed, map[string]string{}, change.Abandoned
 	e.file(change.File, change.Prune)
 	var omitted Remarks
 	if change.Exported {
@@ -177,7 +179,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		}
 	}
 	next := Open(s.table.With(e.writes))
-	if len(e.problems) == 0 && finished {
+	if !e.hopeless() && len(e.problems) == 0 && finished {
 		e.checkReferences(next)
 		if !change.Restored {
 			e.checkSense(next, change)
@@ -206,6 +208,9 @@ func (e *edit) checkSense(next *Snapshot, change Change) {
 	}
 	slices.Sort(touched)
 	for _, tenant := range slices.Compact(touched) {
+		if e.hopeless() {
+			return
+		}
 		e.checkSlots(next, tenant)
 		e.checkAgents(next, tenant)
 		e.checkLoops(next, tenant)
@@ -246,6 +251,7 @@ type edit struct {
 	replaced map[string]reference
 
 	oversized bool // A list is past its limit, so that no more work is spent on the change.
+	abandoned func() error
 
 	moveNumbers, restored, rehearsed bool
 	cleared                          []string
@@ -266,7 +272,13 @@ func (e *edit) fail(at place, field, message string, args ...any) {
 }
 
 // hopeless reports whether the change is refused, and nothing more need be said of it.
-func (e *edit) hopeless() bool { return e.oversized || len(e.problems) >= maxProblems }
+func (e *edit) hopeless() bool {
+	if e.abandoned != nil && e.abandoned() != nil {
+		e.problems = Problems{{Message: "the request has ended"}}
+		return true
+	}
+	return e.oversized || len(e.problems) >= maxProblems
+}
 
 const givenTwice = "%s was given earlier with other values; remove one of the two"
 

@@ -35,6 +35,9 @@ func (e *edit) checkForwards(next *Snapshot, change Change) (warnings Remarks) {
 		return nil
 	}
 	for _, f := range e.forwards {
+		if e.hopeless() {
+			return nil
+		}
 		switch reason := change.CheckForward(next, f.phone.Tenant, f.phone.Name, f.to); {
 		case reason == "":
 		case change.RefuseDeadEnds:

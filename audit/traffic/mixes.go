@@ -35,9 +35,9 @@ func (p *play) room() {
 	var calls []*call
 	var legs []*agent.Leg
 	defer func() { p.finishAll(calls...) }()
-	for range 3 {
+	for _, tone := range p.office.nextTones() {
 		c, _ := p.toService(room)
-		c.tone, calls = p.office.nextTone(), append(calls, c)
+		c.tone, calls = tone, append(calls, c)
 		if !p.enter(c) {
 			return
 		}
@@ -74,12 +74,13 @@ func (p *play) room() {
 // whisper has a supervisor listen to a colleague's call, and then speak to the colleague alone.
 func (p *play) whisper(desk *agent.Agent) {
 	c, supervisor := p.inbound(p.office.tenant, desk), p.fromStaff("*33"+desk.User)
-	c.tone, supervisor.tone = p.office.nextTone(), p.office.nextTone()
+	tones := p.office.nextTones()
+	c.tone, supervisor.tone = tones[0], tones[1]
 	defer p.finish(c)
 	if !p.ring(c) {
 		return
 	}
-	colleague := p.office.nextTone()
+	colleague := tones[2]
 	c.b.Hum(colleague)
 	began := history.Now()
 	if !p.accept(c, ringing) || !c.granted(began, "its callee's voice", p.hears(c, clearing, colleague)) {

@@ -58,8 +58,13 @@ func (o *office) members() []*agent.Agent { return o.phones[agentCount+desks:][:
 // staff have no other job.
 func (o *office) staff() []*agent.Agent { return o.phones[agentCount+desks+groupSize:] }
 
-func (o *office) nextTone() history.Tone {
-	return history.FirstVoice + history.Tone(o.hums.Add(1)%int64(history.LastTone-history.FirstVoice+1))
+// nextTones deals the tones of one mix in one step, so that they differ however long its calls take to begin.
+func (o *office) nextTones() (tones [3]history.Tone) {
+	first := o.hums.Add(int64(len(tones)))
+	for i := range tones {
+		tones[i] = history.FirstVoice + history.Tone((first+int64(i))%int64(history.LastTone-history.FirstVoice+1))
+	}
+	return tones
 }
 
 func extensions(phones []*agent.Agent) string {

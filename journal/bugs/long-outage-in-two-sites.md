@@ -51,4 +51,4 @@ One run since, with six outages and 1,624 calls, had no wrong length. It shared 
 The finding was the audit's own: it gave the agent and the supervisor the same tone, 35. It deals 32 tones in turn, the supervisor's before the call rings and the agent's afterwards. The outage held the INVITE up for 31.5 s, and the count came round meanwhile.
 The carrier heard that tone in one unbroken stream, which began 33 ms before the supervisor dialled, so it was the agent's. No other call of the run had a listener and a speaker with one tone. No call was handed to the agent.
 
-The audit is not fixed yet. `whisper` in audit/traffic/mixes.go should take its three tones in one step, and so should `room`, which can meet the same flaw.
+`whisper` in audit/traffic/mixes.go now takes its three tones in one step, and so does `room`, which could meet the same flaw.

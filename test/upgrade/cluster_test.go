@@ -63,6 +63,7 @@ func found(t *testing.T, b build, flags ...string) *cluster {
 				t.Logf("the log of %s:\n%s", name, c.log(name))
 			}
 		}
+		nettest.Must(t, localcluster.Panics(dir))
 	})
 	c.restart(b, c.all()...)
 	return c

@@ -52,6 +52,14 @@ def product() -> str:
     return build(Path.cwd(), "./cmd/stayline", "stayline")
 
 
+def discard(folder: Path) -> None:
+    """Deletes a cluster's folder, and raises if a node has logged a panic and gone on, which no end need have noticed."""
+    panicked = [str(log.relative_to(folder)) for log in [*folder.glob("*.log"), *folder.glob("cluster/*/log")] if b"a panic ends one " in log.read_bytes()]
+    shutil.rmtree(folder, ignore_errors=True)
+    if panicked:
+        raise RuntimeError("a panic is logged in " + ", ".join(panicked))
+
+
 @contextlib.contextmanager
 def scratch() -> Iterator[Path]:
     folder = Path(tempfile.mkdtemp(prefix="rep-"))
@@ -59,7 +67,7 @@ def scratch() -> Iterator[Path]:
     try:
         yield folder
     finally:
-        shutil.rmtree(folder, ignore_errors=True)
+        discard(folder)
 
 
 class Cluster:

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,9 +27,14 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	}
 	state := ledger.New()
 	local := voter.NewState(state)
+	consent := &archive.Consent{Own: n.cfg.Records.Retention(), Probe: n.store.Probe(), Members: n.time.Members, Log: n.log}
+	var retention func(context.Context) time.Duration
+	if consent.Own > 0 {
+		retention = consent.Retention
+	}
 	records, err := archive.Start(ctx, archive.Config{
 		Store: n.store, Ledger: n.ledger, State: state, Local: local, Stranded: call.Stranded,
-		DataDir: n.cfg.DataDir, Cluster: n.secret.ClusterID(), Retention: n.cfg.Records.Retention(), Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
+		DataDir: n.cfg.DataDir, Cluster: n.secret.ClusterID(), Retention: retention, Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
 	})
 	if err != nil {
 		return nil, err
@@ -44,6 +50,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		Intact: provision.Intact(n.secret),
 		Serve: func(mux *http.ServeMux) {
 			n.time.Serve(mux)
+			consent.Serve(mux)
 			serveFormat(mux)
 		},
 	})

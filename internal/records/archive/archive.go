@@ -45,8 +45,8 @@ type Config struct {
 	DataDir string
 	// Cluster tells this cluster's archives from those of others.
 	Cluster string
-	// Retention, if set, deletes the records that ended longer ago and that every sink has taken.
-	Retention time.Duration
+	// Retention, if set, deletes the records that ended longer ago than it says and that every sink has taken. 0 deletes none.
+	Retention func(context.Context) time.Duration
 	// KnowsDate, if set, says whether the node's time is the cluster's yet. Until then no record expires.
 	KnowsDate func() bool
 	// Stranded is call.Stranded.
@@ -104,7 +104,7 @@ func Start(ctx context.Context, config Config) (*Archive, error) {
 	for _, sink := range config.Sinks {
 		a.repeat(ctx, sink.Name(), exportEvery, (&exporter{Archive: a, sink: sink}).export)
 	}
-	if config.Retention > 0 {
+	if config.Retention != nil {
 		a.repeat(ctx, "retention", expireEvery, a.expire)
 	}
 	return a, nil

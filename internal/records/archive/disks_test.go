@@ -254,7 +254,7 @@ func TestAPlaceThatNoRecordHadIsNotTakenForProgress(t *testing.T) {
 	r := newReceiver(t)
 	r.refuse(func(int) int { return 503 })
 	s := newSite(t, func(config *archive.Config) {
-		config.Retention = time.Hour
+		config.Retention = keepFor(time.Hour)
 		r.attach(t, config)
 	})
 	storetest.Do(t, s.client, storetest.Put("archive/export/webhook", string(archive.ProgressAt(1<<62))))

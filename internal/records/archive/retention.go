@@ -28,6 +28,10 @@ func (a *Archive) expire(ctx context.Context) error {
 	if held == nil || db.damage.Load() != nil || a.config.KnowsDate != nil && !a.config.KnowsDate() {
 		return nil
 	}
+	retention := a.config.Retention(ctx)
+	if retention == 0 {
+		return nil
+	}
 	below := ident.Serial(math.MaxInt64)
 	for _, sink := range a.config.Sinks {
 		current, _, err := a.readProgress(ctx, sink, held.Fork)
@@ -43,7 +47,7 @@ func (a *Archive) expire(ctx context.Context) error {
 	}
 	defer clock.Pause(ctx, time.Duration(len(refused))*restPerRefused)
 	for {
-		deleted, err := db.expire(ctx, clock.Now().Add(-a.config.Retention), below, refused, expireBatch)
+		deleted, err := db.expire(ctx, clock.Now().Add(-retention), below, refused, expireBatch)
 		if deleted < expireBatch || !clock.Pause(ctx, briefPause) {
 			return err
 		}

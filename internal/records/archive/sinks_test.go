@@ -152,7 +152,7 @@ func TestRetentionWaitsForEverySink(t *testing.T) {
 	r := newReceiver(t)
 	r.refuse(func(int) int { return http.StatusServiceUnavailable })
 	s := newSite(t, func(config *archive.Config) {
-		config.Retention = time.Since(epoch) - time.Hour
+		config.Retention = keepFor(time.Since(epoch) - time.Hour)
 		r.attach(t, config)
 	})
 	s.write(10)
@@ -172,7 +172,7 @@ func TestRetentionWaitsForEverySink(t *testing.T) {
 func TestRetentionWaitsForTheClustersTime(t *testing.T) {
 	var agreed atomic.Bool
 	s := newSite(t, func(config *archive.Config) {
-		config.Retention, config.KnowsDate = time.Since(epoch)-time.Hour, agreed.Load
+		config.Retention, config.KnowsDate = keepFor(time.Since(epoch)-time.Hour), agreed.Load
 	})
 	s.write(10)
 	s.awaitTrim()
@@ -294,7 +294,7 @@ func TestASinkCountsAsFailingWhileAnotherMemberTriesIt(t *testing.T) {
 func TestRetentionKeepsWhatIsSetAside(t *testing.T) {
 	r := newReceiver(t)
 	s := newSite(t, func(config *archive.Config) {
-		config.Retention = time.Hour
+		config.Retention = keepFor(time.Hour)
 		r.attach(t, config)
 	})
 	storetest.Do(t, s.client, storetest.Put(records.RefusedKey(record(1).ID), "refused"))
@@ -312,7 +312,7 @@ func TestADiskThatReturnsAfterAForceKeepsItsUnsentRecords(t *testing.T) {
 	r.refuse(func(int) int { return http.StatusServiceUnavailable })
 	var away atomic.Bool
 	s := newSite(t, func(config *archive.Config) {
-		config.Retention, config.Local = time.Hour, late{config.Local, &away}
+		config.Retention, config.Local = keepFor(time.Hour), late{config.Local, &away}
 		r.attach(t, config)
 	})
 	s.Stop(1)

@@ -166,3 +166,15 @@ func TestACallerWhoResumesDuringTheOthersHoldHearsTheAnnouncement(t *testing.T) 
 		w.await("an order that starts it anew", func() bool { prompt := w.specOf(customer).Prompt; return prompt.Number != 0 && prompt != held })
 	})
 }
+
+func TestACallbackIsNotReportedAsHandedOnBeforeItRings(t *testing.T) {
+	scripted(t, func(w *world) {
+		agent, taken, customer := w.dialsBack()
+		consultation, colleague := w.connect(agent, "102", w.phone("102"))
+		taken.TransferTo(consultation)
+		w.wait(2 * time.Second)
+		expect(w, "the last NOTIFY", taken.Notified[len(taken.Notified)-1], "100")
+		customer.Answer()
+		w.talks(customer, colleague)
+	})
+}

@@ -67,6 +67,9 @@ func (y *yielding) join(own, other transfers) {
 		y.finish(own.step, noSuchCall.Status)
 		return
 	}
+	if own.owedCallback() != nil { // The join would be put off, and so is asked for again.
+		return
+	}
 	mirrored := &transfer.Transfer{By: held.ID, Party: held.Party, Other: own.Record.ID, Replaces: transfer.Replaces{CallID: by.CallID, Ours: by.LocalTag, Theirs: by.RemoteTag}}
 	mirrored.ToldMade = true
 	if status := other.begin(held, mirrored); status != sipgo.StatusAccepted {

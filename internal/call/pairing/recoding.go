@@ -4,13 +4,24 @@ import (
 	"time"
 
 	"stayline/internal/call/leg"
+	"stayline/internal/sip/sdp"
 )
 
-// Recoding moves two legs to a codec that can be recorded. One is asked, once, for those that the other has named, and the
+// Recoding moves two legs to a codec that can be recorded. One is asked, once, for those that the other may have, and the
 // other follows only if it agrees. So they never lose the codec that they share.
 type Recoding struct {
 	Asked leg.ID `cbor:"1,keyasint,omitempty"`
 	Over  bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// likely returns the recordable codecs for which b is asked. An answer often names only one of an end's codecs, so two ends that
+// have only answered may have G.711 without having said so.
+func likely(a, b *leg.Leg) sdp.Codecs {
+	named := a.Session.Named()
+	if a.Deaf() && a.Ours && b.Ours {
+		named = named.With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
+	}
+	return leg.Playable(named)
 }
 
 // Settle is for each step in which the legs talk. The asking lapses at until.
@@ -23,7 +34,7 @@ func (r *Recoding) Settle(a, b *leg.Leg, now, until time.Time) {
 	}
 	switch tried := b.Session.Tried(now); {
 	case r.Asked == 0:
-		if wanted := leg.Playable(a.Session.Named()); wanted != nil {
+		if wanted := likely(a, b); wanted != nil {
 			r.Asked = b.ID
 			b.Session.Try(wanted, now, until)
 		}

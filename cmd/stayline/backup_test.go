@@ -128,6 +128,8 @@ func TestAnEncryptedBackupIsRestoredByItsPassphraseAlone(t *testing.T) {
 	nettest.Must(t, err)
 	old.run("backup "+saved+with("\n"), 2, "16 characters")
 	old.run("backup "+saved+with(right+"\n"), 0, "saved")
+	old.run("backup "+filepath.Join(folder, "passphrase")+" --dir c --passphrase-file "+saved, 2, "is a backup")
+	old.run("backup "+filepath.Join(folder, "passphrase")+with(right), 2, "is the backup's own file")
 	stop()
 	content, err := os.ReadFile(saved)
 	nettest.Must(t, err)

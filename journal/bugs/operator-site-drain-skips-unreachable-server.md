@@ -8,6 +8,6 @@
 
 **Cause.** Only servers that were not fenced were listed.
 
-**Fix.** The node that is asked also lists those that it last saw in that place, so the command drains the rest and then fails with their names. A node that has started since the server was lost does not know its place.
+**Fix.** The node that is asked also lists those that it last saw in that place, so the command drains the rest and then fails with their names.
 
 **Test.** `TestTheDrainOfASiteNamesItsServerThatIsDown`.

@@ -87,11 +87,13 @@ func (s *drainAPI) drainPlace(ctx context.Context, in *placeInput) (servers api.
 		servers.Items = append(servers.Items, server.Name)
 	}
 	_, err = s.markDraining(ctx, func(server cluster.Server) bool { return slices.Contains(servers.Items, server.Name) })
-	// One that is down would take work when it returns. It is named too, so that its own drain says so.
+	// One that is down would take work when it returns. It is named too, so that its own drain says so, unless it is known
+	// to be elsewhere.
 	nodes := roster(view)
 	s.places.fill(nodes)
 	for _, node := range nodes {
-		if node.Server && node.Incarnation == 0 && in.has(cluster.Server{Place: cluster.Place{Site: node.Site, Rack: node.Rack}}) {
+		place := cluster.Place{Site: node.Site, Rack: node.Rack}
+		if node.Server && node.Incarnation == 0 && (place == cluster.Place{} || in.has(cluster.Server{Place: place})) {
 			servers.Items = append(servers.Items, node.Name)
 		}
 	}

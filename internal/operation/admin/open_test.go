@@ -17,7 +17,7 @@ func TestABackupDuringChangesIsOfOneMoment(t *testing.T) {
 	h, path := newOffice(t), filepath.Join(t.TempDir(), "backup")
 	states := []string{h.holdings()}
 	client := h.through(func(response *http.Response) error {
-		if response.Request.URL.Path == "/v1/records" {
+		if response.Request.URL.Path == "/v1/records/packed" {
 			h.expect(h.client, "hush", []exchange{{"PATCH /v1/tenants/acme/phones/100", `{"name":"Ann"}`, 200, ""}})
 			states = append(states, h.holdings())
 			h.greet("acme", "100", 1)

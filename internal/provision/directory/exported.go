@@ -112,10 +112,11 @@ const longestLocalNumber = 9
 // begin with the national prefix or the country code, since a local number could pass for one in another area.
 func (a *adapter) public(at place, row *PhoneRow, written string) string {
 	if e164.fits(written) {
-		if number, err := phonenumbers.Parse(written, ""); err != nil || phonenumbers.IsPossibleNumberWithReason(number) != phonenumbers.IS_POSSIBLE {
+		number, err := phonenumbers.Parse(written, "")
+		if err != nil || phonenumbers.IsPossibleNumberWithReason(number) != phonenumbers.IS_POSSIBLE {
 			return ""
 		}
-		return written
+		return phonenumbers.Format(number, phonenumbers.E164)
 	}
 	if len(written) < shortestOutsideNumber || !dialled.fits(written) {
 		return ""

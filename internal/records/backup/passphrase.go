@@ -14,6 +14,7 @@ import (
 const (
 	minPassphrase = 16
 	encryptedMark = "age-encryption.org/"
+	gzipMark      = "\x1f\x8b"
 )
 
 // File is where a backup is kept. With a passphrase it is encrypted, in the format of age.
@@ -28,11 +29,23 @@ func (f File) WithPassphraseFrom(path string) (File, error) {
 	if err != nil {
 		return f, FileError{err}
 	}
+	if sameFile(path, f.Path) {
+		return f, FileError{fmt.Errorf("%s is the backup's own file; keep the passphrase in another", path)}
+	}
 	line, _, _ := strings.Cut(string(text), "\n")
+	if strings.HasPrefix(line, encryptedMark) || strings.HasPrefix(line, gzipMark) {
+		return f, FileError{fmt.Errorf("%s is a backup, and no passphrase", path)}
+	}
 	if f.passphrase = strings.TrimSpace(line); len(f.passphrase) < minPassphrase {
 		return f, FileError{fmt.Errorf("the passphrase in %s must have at least %d characters", path, minPassphrase)}
 	}
 	return f, nil
+}
+
+func sameFile(a, b string) bool {
+	one, err := os.Stat(a)
+	other, otherErr := os.Stat(b)
+	return err == nil && otherErr == nil && os.SameFile(one, other)
 }
 
 // encrypting returns what takes the file's contents, and what must follow the last of them.

@@ -2,7 +2,7 @@
 
 | Fault | What was run | Result |
 |---|---|---|
-| A caller whom every agent refuses stalls its line. | Tests of the dispatcher and the call | [Fixed](bugs/queue-refused-caller-stalls-line.md) for 433 and for codecs. |
+| A caller whom every agent refuses stalls its line. | Tests of the dispatcher and the call | [Fixed](bugs/queue-refused-caller-stalls-line.md) for 433 and for codecs, and [for 486, 603 and no answer](bugs/queue-declined-caller-stalls-line.md). |
 | A caller with only G.729 is cleared at its turn. | Tests of the call | [Fixed](bugs/queue-g729-caller-cleared-at-its-turn.md). |
 | An agent is offered its own call-back. | A test and its script | [Fixed](bugs/centre-agent-offered-own-callback.md). |
 | A call-back dials a caller who is still on the line. | A test and its script | [Fixed](bugs/centre-callback-dials-caller-still-on-line.md). |

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,4 +77,20 @@ func TestAWaitingCallerIsAskedForACodecThatItsAgentHas(t *testing.T) {
 		w.hearsMusic(a)
 		w.serve(a, agent)
 	})
+}
+
+func TestAnAgentPassesOverACallerThatItHasDeclinedTwice(t *testing.T) {
+	for _, status := range []int{403, 480, 486, 600, 603, 607} {
+		scripted(t, func(w *world) {
+			w.withQueue(directory.Queue{})
+			agent := w.phone("101")
+			w.carrier("second").Dial(queueNumber)
+			for passed := range 2 {
+				w.hint("101")
+				w.rings(agent).Refuse(status, "")
+				w.wait(6 * time.Second)
+				expect(w, fmt.Sprint("the callers passed over after ", status), len(w.restOf("101").Refused()), passed)
+			}
+		})
+	}
 }

@@ -14,4 +14,4 @@
 
 **Test.** `TestCallersWhomAnAgentCannotTakeDoNotHoldItsLineUp` and `TestAnAgentThatCannotTakeOneCallerIsFreeForOthers`.
 
-**Cost.** The list has room for 31, so 32 such callers at the front still hold a line up. So does one that phones refuse with 486 or 603, which say nothing of the caller. In any call, a 433 now reaches the caller and is recorded as `refused`, where it was 502 and `failed`.
+**Cost.** The list has room for 31, so 32 such callers at the front still hold a line up. A 486 or 603 says nothing of the caller, and has [a rule of its own](queue-declined-caller-stalls-line.md). In any call, a 433 now reaches the caller and is recorded as `refused`, where it was 502 and `failed`.

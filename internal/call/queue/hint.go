@@ -42,19 +42,29 @@ func (h *Hint) offer(ring time.Duration) script.Verb {
 	return script.Offer(agents, ring)
 }
 
-// miss gives the agents up, and lets the ticket be offered again. Those whose refusal is of this caller alone stay free for others.
+// miss gives the agents up, and lets the ticket be offered again.
 func (h *Hint) miss(w script.World, why routing.Failure) script.Verb {
 	tenant, _ := h.Ticket.Queue()
 	txn := notes.Txn{Release: []string{notes.Offering(string(h.Ticket))}}
-	ofCaller := w.View.Level >= level.Three && (why == routing.Incompatible || why == routing.Unidentified)
 	for _, agent := range h.Agents {
-		rest, fits := agent.Rest.Refusing(h.Ticket.Turn(), w.Now)
-		if !ofCaller || !fits {
-			rest = notes.RestFor(w.Now, notes.MissRest)
-			rest.Missed = h.Ticket.Turn()
-		}
-		name := tenant.Agent(agent.Name)
+		name, rest := tenant.Agent(agent.Name), agent.restAfter(w, h.Ticket.Turn(), why)
 		txn.Release, txn.Put = append(txn.Release, name), append(txn.Put, notes.Note{Key: notes.RestKey(name), Value: rest.Value()})
 	}
 	return script.Commit(txn).Thrift()
+}
+
+// restAfter leaves the agent free for others if its refusal is of this caller alone. A fault on the way says nothing of the caller.
+func (a Agent) restAfter(w script.World, turn string, why routing.Failure) notes.Rest {
+	switch {
+	case w.View.Level < level.Three, why.Cause == routing.Unreachable.Cause:
+	case why == routing.Incompatible, why == routing.Unidentified:
+		if rest, fits := a.Rest.Refusing(turn, w.Now); fits {
+			return rest
+		}
+	default:
+		return a.Rest.Declining(turn, w.Now)
+	}
+	rest := notes.RestFor(w.Now, notes.MissRest)
+	rest.Missed = turn
+	return rest
 }

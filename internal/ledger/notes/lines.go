@@ -49,8 +49,8 @@ type Rest struct {
 	// Since is when the agent became idle. It gets no offer before Until.
 	Since int64 `cbor:"1,keyasint,omitempty"`
 	Until int64 `cbor:"2,keyasint,omitempty"`
-	// Missed is the turn of the ticket that it did not answer, if that is why it rests. Without Until, it has the turns of
-	// those that it has refused in a row, the last first.
+	// Missed begins with the turn of the ticket that it did not take, if that is why it rests. Then come the turns of
+	// those that it passes over, the last first.
 	Missed string `cbor:"3,keyasint,omitempty"`
 }
 
@@ -70,10 +70,27 @@ func (r Rest) Refusing(turn string, now time.Time) (_ Rest, fits bool) {
 	return Rest{Since: now.UnixMilli(), Missed: turn + strings.Join(earlier, "")}, len(earlier) < maxRefused
 }
 
-// Refused returns the turns that Refusing was given.
+// Declining returns the Rest of an agent whose refusal does not say whether it is of this ticket or of any. It rests, and
+// passes the ticket over if this is the second in a row. It needs level 3.
+func (r Rest) Declining(turn string, now time.Time) Rest {
+	next, passed := RestFor(now, MissRest), r.Refused()
+	if strings.HasPrefix(r.Missed, turn) || slices.Contains(passed, turn) {
+		more, fits := r.Refusing(turn, now)
+		if passed = more.Refused(); !fits {
+			passed = nil
+		}
+	}
+	next.Missed = turn + strings.Join(passed, "")
+	return next
+}
+
+// Refused returns the turns that Refusing and Declining have listed.
 func (r Rest) Refused() (turns []string) {
-	for left := r.Missed; r.Until == 0 && len(left) >= TurnLength; left = left[TurnLength:] {
+	for left := r.Missed; len(left) >= TurnLength; left = left[TurnLength:] {
 		turns = append(turns, left[:TurnLength])
+	}
+	if r.Until != 0 && turns != nil {
+		return turns[1:]
 	}
 	return turns
 }
@@ -81,6 +98,11 @@ func (r Rest) Refused() (turns []string) {
 // Refuses reports whether the agent is not to be offered a ticket yet.
 func (r Rest) Refuses(turn string, now int64) bool {
 	return now < r.Since+MissRest.Milliseconds() && slices.Contains(r.Refused(), turn)
+}
+
+// PassesOver reports whether the agent is to be offered any other ticket before this one.
+func (r Rest) PassesOver(turn string, now int64) bool {
+	return r.Refuses(turn, now) || r.Until != 0 && slices.Contains(r.Refused(), turn)
 }
 
 // RestFor returns a Rest that begins now.

@@ -35,17 +35,19 @@ func (r *roster) match(found *ledger.Surveyed, now int64) (matches []match) {
 	for i, agent := range found.Agents {
 		r.agents[agent.Name].free = &found.Agents[i]
 	}
-	for _, t := range r.turns(found.Lines) {
-		for _, m := range t.choose(now) {
-			t.Agents, m.free = append(t.Agents, queue.Agent{Name: m.name, Rest: m.free.Rest}), nil
-		}
-		if t.Agents != nil {
-			matches = append(matches, t.match)
-		}
+	turns := r.turns(found.Lines)
+	for i := range turns {
+		t, own := &turns[i], turns[i].Ticket.Turn()
+		t.take(func(rest notes.Rest) bool { return rest.PassesOver(own, now) })
 		if t.last { // They may be ahead of all the rest, and the next survey will tell.
 			for _, m := range t.free {
 				m.free = nil
 			}
+		}
+	}
+	for _, t := range turns { // An agent for whom nobody else waits is asked again.
+		if t.take(func(rest notes.Rest) bool { return rest.Refuses(t.Ticket.Turn(), now) }); t.Agents != nil {
+			matches = append(matches, t.match)
 		}
 	}
 	for _, agent := range found.Agents {
@@ -89,15 +91,20 @@ func stillFree(members []*member) (free []*member) {
 	return free
 }
 
-// candidates leaves out the agents that have just refused the caller, and one whose own call-back this is.
-func (t *turn) candidates(now int64) []*member {
+// take gives the caller the agents that it still lacks, but none that is spared it, or whose own call-back this is.
+func (t *turn) take(spared func(notes.Rest) bool) {
+	if t.Agents != nil && t.team.strategy != directory.RingAll {
+		return
+	}
 	request, _ := queue.ReadRequest(t.note)
-	own := t.Ticket.Turn()
-	return slices.DeleteFunc(stillFree(t.free), func(m *member) bool { return m.name == request.Number || m.free.Rest.Refuses(own, now) })
+	free := slices.DeleteFunc(stillFree(t.free), func(m *member) bool { return m.name == request.Number || spared(m.free.Rest) })
+	for _, m := range t.choose(free) {
+		t.Agents, m.free = append(t.Agents, queue.Agent{Name: m.name, Rest: m.free.Rest}), nil
+	}
 }
 
-func (t *turn) choose(now int64) []*member {
-	free, own := t.candidates(now), t.Ticket.Turn()
+func (t *turn) choose(free []*member) []*member {
+	own := t.Ticket.Turn()
 	// An agent in order keeps its place in the list until it has missed an offer while this caller waited.
 	since := func(m *member) int64 {
 		rest := m.free.Rest
@@ -111,5 +118,5 @@ func (t *turn) choose(now int64) []*member {
 		return []*member{slices.MinFunc(free, idler)}
 	}
 	slices.SortStableFunc(free, idler)
-	return free[:min(len(free), maxRung)]
+	return free[:min(len(free), maxRung-len(t.Agents))]
 }

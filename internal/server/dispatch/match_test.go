@@ -210,3 +210,25 @@ func TestNoAgentIsOfferedItsOwnCallback(t *testing.T) {
 	c.occupy(1)
 	c.expect("amy 0")
 }
+
+func TestACallerWhomAnAgentHasDeclinedTwiceLetsOthersGoFirst(t *testing.T) {
+	for _, strategy := range []directory.Strategy{directory.LongestIdle, directory.InOrder, directory.RingAll} {
+		c := newCentre(t, directory.Queue{Strategy: strategy, Agents: agents(0, 1)})
+		var rest notes.Rest
+		declines := func(callers ...string) {
+			t.Helper()
+			for _, caller := range callers {
+				c.expect(caller + " 0")
+				rest = rest.Declining(c.matches()[0].Ticket.Turn(), time.UnixMilli(now+c.later))
+				c.commit(ledger.Call{ID: ident.CallID(fmt.Sprint(c.later))}, notes.Txn{Put: []notes.Note{{Key: notes.RestKey(acme.Agent(agent(0))), Value: rest.Value()}}})
+				c.expect("")
+				c.later += notes.MissRest.Milliseconds()
+			}
+		}
+		c.join("barred", "600", queue.Ordinary)
+		declines("barred", "barred", "barred")
+		c.join("amy", "600", queue.Ordinary)
+		c.join("zed", "600", queue.Ordinary)
+		declines("amy", "amy", "zed", "zed", "barred", "amy")
+	}
+}

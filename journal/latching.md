@@ -51,7 +51,7 @@ a carrier was still sending, because its re-INVITE was late. The new call came f
 
 Watching ports for stray packets would miss a stream that is silent just then, and the socket engine cannot watch closed ports. Two rules need neither. Each epoch of an address allocates
 from its own quarter of the ports, so a successor does not meet its predecessors' ends. And a port remembers the address and SSRC that it last latched, and refuses them.
-A leftover can still be latched when a quarter is nearly full, when an address is exactly four epochs on, or when the old end was never heard before its call ended.
+That left a quarter that is nearly full, an address that is exactly four epochs on, and an old end that was never heard. For those, [the next few ports are watched](bugs/unknown-leftover-stream-latched.md) after all.
 
 ## One packet from the SDP's port
 

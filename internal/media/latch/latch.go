@@ -122,12 +122,17 @@ func (s *Speakers) has(from netip.AddrPort, ssrc uint32) bool {
 	return slices.Contains(s[:], speaker{from.Addr(), ssrc})
 }
 
-// Speakers returns those that the port's next call should Shun.
-func (l *Latch) Speakers() (all Speakers) {
-	all[0] = speaker{l.source.Addr(), l.stream.ssrc}
-	copy(all[1:], l.shunned[:])
-	return all
+// With adds a stream in place of the oldest.
+func (s Speakers) With(from netip.AddrPort, ssrc uint32) Speakers {
+	if !s.has(from, ssrc) {
+		copy(s[1:], s[:])
+		s[0] = speaker{from.Addr(), ssrc}
+	}
+	return s
 }
+
+// Speakers returns those that the port's next call should Shun.
+func (l *Latch) Speakers() Speakers { return l.shunned.With(l.source, l.stream.ssrc) }
 
 // Shun refuses the streams of the port's last calls, whose ends may not know that those are over. Only the very
 // address in the SDP, or the SRTP key, outweighs that.

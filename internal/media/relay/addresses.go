@@ -125,6 +125,7 @@ func (r *Relay) Release(ip netip.Addr, heir ident.Incarnation) {
 	if !r.tenures[ip].held {
 		return
 	}
+	r.disband(ip)
 	r.tenures[ip] = tenure{since: r.now(), released: r.routes.Load().ownEpoch(ip), heir: heir, pending: &pendingMove{}}
 	r.voidPendingMoves()
 	if span := r.permitTime(); span > 0 && heir != 0 {

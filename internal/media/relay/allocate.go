@@ -1,22 +1,21 @@
 package relay
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"iter"
 	"math/rand/v2"
 	"net/netip"
 
-	"golang.org/x/sys/unix"
-
 	"stayline/internal/media"
+	"stayline/internal/media/latch"
 )
 
 const (
 	// An address's holders take turns at these shares of its ports. The ends of a holder that died may go on
 	// sending to its anchors, and its successor does not know which those were.
 	shares = 4
-	// pickyProbes is how many ports of its share Allocate tries before it takes any, even one that rests.
+	// pickyProbes is how many ports of one share are tried before those of the next.
 	pickyProbes = 256
 )
 
@@ -27,24 +26,21 @@ func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	if !r.tenures[ip].held {
 		return netip.AddrPort{}, fmt.Errorf("%s: %w", ip, media.ErrNotHeld)
 	}
-	for at := range r.candidates(ip) {
-		err := r.engine.Open(at)
-		if errors.Is(err, unix.EADDRINUSE) {
-			continue
-		}
-		if err != nil {
-			return netip.AddrPort{}, err
-		}
-		a := r.reserve(at)
-		a.allocated = true
-		if last := r.speakers.Get(at); last != nil {
-			a.mu.Lock()
-			a.latch.Shun(*last)
-			a.mu.Unlock()
-		}
-		return at, nil
+	l, err := r.fillLine(ip)
+	if len(l.ports) == 0 {
+		return netip.AddrPort{}, cmp.Or(err, media.ErrFull)
 	}
-	return netip.AddrPort{}, media.ErrFull
+	next := l.next()
+	shunned := *cmp.Or(r.speakers.Get(next.at), &latch.Speakers{})
+	if s := next.stray.Load(); s != nil {
+		shunned = shunned.With(s.from, s.ssrc)
+	}
+	a := r.reserve(next.at)
+	a.allocated = true
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.latch.Shun(shunned)
+	return a.at, nil
 }
 
 // FreePercent returns how many of an address's anchors could still be allocated.
@@ -60,13 +56,13 @@ func (r *Relay) FreePercent(ip netip.Addr) int {
 }
 
 // candidates yields some free anchors of the address's present share, then of the opposite one, which neither the last
-// holder nor the next prefers, and then all that are free or resting.
+// holder nor the next prefers, then of the next holder's and of the last's, and then all that are free or resting.
 func (r *Relay) candidates(ip netip.Addr) iter.Seq[netip.AddrPort] {
 	first, count := firstAnchor(r.config.Media), anchorsIn(r.config.Media)
 	return func(yield func(netip.AddrPort) bool) {
 		size, share := count/shares, int(r.view.Addresses[ip].Epoch%shares)
-		for _, share := range [...]int{share, (share + shares/2) % shares} {
-			low, taken := first+2*share*size, r.taken[ip]
+		for _, ahead := range [shares]int{0, 2, 1, 3} {
+			low, taken := first+2*((share+ahead)%shares)*size, r.taken[ip]
 			if !r.taken.anyIdle(ip, low, low+2*size) {
 				continue
 			}

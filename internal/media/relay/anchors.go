@@ -54,6 +54,7 @@ func (r *Relay) reserve(at netip.AddrPort) *anchor {
 	}
 	a := &anchor{at: at, state: reserved, expires: r.now() + reserveTime}
 	r.anchors.Set(at, a)
+	r.lineup.leave(at)
 	r.busy.set(at, true)
 	r.taken.set(at, true)
 	return a
@@ -173,7 +174,9 @@ func (r *Relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) 
 
 func (r *Relay) remove(a *anchor) {
 	r.retire(a, resting, restTime)
-	r.engine.Shut(a.at)
+	if r.lineup.ports.Get(a.at) == nil {
+		r.engine.Shut(a.at)
+	}
 }
 
 // retire ends an anchor's work. It keeps its place for a time.

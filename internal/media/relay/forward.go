@@ -28,6 +28,7 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		}
 		a := w.relay.anchorAt(e.To)
 		if a == nil {
+			w.relay.lineup.overhear(e)
 			// Anyone can send to a port. Only one on an address that has just come is likely to be reopened.
 			if e.Kind == link.Arrival && w.now-place.since > lingerTime {
 				noAnchor.Inc()
@@ -110,6 +111,7 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 	result := dropped
 	switch {
 	case a.state == resting:
+		w.relay.lineup.overhear(e)
 		noAnchor.Inc()
 	case !a.relays(w):
 		result = early

@@ -46,6 +46,7 @@ func (r *Relay) sweep() {
 	r.prober.idle.Store(idle)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.tendLines()
 	for ip, t := range r.tenures {
 		if t.held || r.routes.Load().place(ip).yields(r.now()) {
 			continue

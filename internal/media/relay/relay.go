@@ -101,6 +101,7 @@ type Relay struct {
 	taken     busyPorts // Not free.
 	// speakers holds the streams that each port last had, long after its anchors are gone.
 	speakers engine.Table[latch.Speakers]
+	lineup   lineup
 	unopened []*anchor // Reserved on a held address, with the port still to be opened.
 	playing  map[*anchor]struct{}
 	cued     chan struct{} // Says that playing may no longer be empty.
@@ -129,7 +130,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 		config: c, timer: timer, stopped: make(chan struct{}), names: &stream.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), queries: make(chan *anchor, 1<<14), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, taken: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{}, cued: make(chan struct{}, 1),
-		inherited: map[netip.AddrPort]ident.Epoch{}, handshakes: newHandshakes(),
+		inherited: map[netip.AddrPort]ident.Epoch{}, handshakes: newHandshakes(), lineup: lineup{lines: map[netip.Addr]*line{}},
 	}
 	r.prober.peers = map[ident.Incarnation]*probed{}
 	r.publishRoutes()
@@ -163,6 +164,7 @@ func (r *Relay) run(ctx context.Context) {
 	defer r.mu.Unlock()
 	r.closed = true
 	clear(r.tenures)
+	r.tendLines()
 	for a := range r.anchors.All() {
 		r.discard(a)
 	}

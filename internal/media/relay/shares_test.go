@@ -22,3 +22,21 @@ func TestSuccessiveHoldersShareNoPortUntilHalfAreUsed(t *testing.T) {
 		holder.Close()
 	}
 }
+
+func TestAnHeirTakesItsPredecessorsQuarterLast(t *testing.T) {
+	s := newSite(t)
+	ip, used := s.server().ip, map[netip.AddrPort]bool{}
+	for _, count := range []int{200, 700} {
+		holder := s.server(func(c *Config) { c.Media.FirstPort, c.Media.LastPort = 20000, 21999 })
+		s.change(move(ip, holder, false))
+		check(t, holder.Hold(ip))
+		for range count {
+			at := must(holder.Allocate(ip))
+			if used[at] {
+				t.Fatalf("%s was given out again", at)
+			}
+			used[at] = true
+		}
+		holder.Close()
+	}
+}

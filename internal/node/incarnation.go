@@ -201,7 +201,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 
 	in.registrar = registrar.New(registrar.Config{
 		Loop: in.registrarLoop, Ledger: session, Store: root, Directory: in.directory, Guard: guard, Send: in.transport.Send, Flows: in.transport,
-		Seated: in.onSeated, Push: office{in}.Push, Rand: newRand(), Log: in.log,
+		Seated: in.onSeated, Vacated: in.onVacated, Push: office{in}.Push, Rand: newRand(), Log: in.log,
 	})
 	in.wireLamps(session, guard)
 	in.trunks = trunk.New(trunk.Config{

@@ -38,13 +38,29 @@ func (in *incarnation) onSeated(binding registrar.Binding) {
 	in.lampLoop.Post(func() { in.lamps.Seated(binding) })
 }
 
+func (in *incarnation) onVacated(flow sip.Flow) {
+	in.lampLoop.Post(func() { in.lamps.Vacated(flow) })
+}
+
+// showRegistrar tells it who sends on a flow, unless it is busy. It sees a REGISTER for itself.
+func (in *incarnation) showRegistrar(request *sipgo.Request, flow sip.Flow) {
+	if request == nil || request.Method == sipgo.REGISTER {
+		return
+	}
+	if seen, tells := registrar.SightingOf(request, flow); tells {
+		in.registrarLoop.Offer(func() { in.contain(nil, flow, func() { in.registrar.Notice(seen) }) }, registerBacklog/8)
+	}
+}
+
 // dispatch gives a message to its loop. If that is too far behind, a datagram is dropped, and its sender repeats it.
 // Nobody repeats a message on a connection, so that one is queued all the same, and its connection waits for it.
 func (in *incarnation) dispatch(message sipgo.Message, flow sip.Flow, at time.Time) {
 	request, _ := message.(*sipgo.Request)
 	to := inbox{in.loop, "message", messageBacklog, nil}
 	handle := func() { in.server.Receive(message, flow, at) }
-	switch {
+	switch in.showRegistrar(request, flow); {
+	case registrar.Awaits(message):
+		to, handle = inbox{in.registrarLoop, "register", registerBacklog, &in.registering}, func() { in.registrar.Answered(message.(*sipgo.Response), flow) }
 	case request != nil && request.Method == sipgo.REGISTER:
 		to, handle = inbox{in.registrarLoop, "register", registerBacklog, &in.registering}, func() { in.registrar.Handle(request, flow) }
 	case lamps.Takes(message):

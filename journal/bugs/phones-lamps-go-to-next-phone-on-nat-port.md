@@ -12,4 +12,4 @@
 
 **Cost.** One more field in a stored subscription. One that the last release stored is protected from its next refresh on.
 
-**What cannot be known.** The next phone has the port for a moment before it registers. Two phones that put the same address in their Via look like two lines of one.
+**What was left.** [A phone that has yet to register, or has the same address in its Via](unregistered-phone-gets-anothers-calls.md).

@@ -93,7 +93,7 @@ func (e *env) former(d Dialog) bool {
 
 // New returns a service that holds no address yet.
 func New(cfg Config, view *cluster.View) *Service {
-	e := &env{Config: cfg, seats: seats{recent.New[sip.Flow, *registrar.Occupant](keptSeats)}}
+	e := &env{Config: cfg, seats: seats{recent.New[sip.Flow, *seat](keptSeats)}}
 	s := &Service{env: e}
 	s.publisher = newPublisher(cfg.Loop, s.send)
 	s.board = newBoard(cfg.Loop, s.send, func(phone Phone) { s.notifier.changed(topic{dialogEvent, phone}) }, func() { s.notifier.rereadMailboxes() })
@@ -141,6 +141,9 @@ func (s *Service) Release(ip netip.Addr) { s.dialogs.release(ip) }
 func (s *Service) Seated(binding registrar.Binding) {
 	s.env.seats.note(binding.Flow, binding.Sign())
 }
+
+// Vacated says that a UDP flow no longer leads to any of the lines that have had it.
+func (s *Service) Vacated(flow sip.Flow) { s.env.seats.Put(flow, &seat{vacated: true}) }
 
 // Show publishes a change in a call that this server owns, or has just given up.
 func (s *Service) Show(call Call) { s.publisher.show(call) }

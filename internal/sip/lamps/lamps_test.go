@@ -310,7 +310,7 @@ func TestLampsDoNotGoToTheNextPhoneOnANATsPort(t *testing.T) {
 	for _, c := range []struct {
 		heir        bool
 		first, next string // An empty one is the public address.
-	}{{false, private, "another"}, {true, private, "another"}, {false, private, ""}, {true, private, ""}, {false, "", "another"}, {true, "", "another"}} {
+	}{{false, private, "another"}, {true, private, "another"}, {false, private, ""}, {true, private, ""}, {false, "", "another"}, {true, "", "another"}, {false, private, "unknown"}, {true, "", "unknown"}, {false, "", ""}} {
 		w := newWorld(t, 1)
 		desk := w.device("100", 1)
 		port := desk.Flow
@@ -322,7 +322,12 @@ func TestLampsDoNotGoToTheNextPhoneOnANATsPort(t *testing.T) {
 			holder = 2
 			w.move(1, holder, true)
 		}
-		w.services[holder].Seated(registrar.Binding{Tenant: "beta", Extension: "700", Flow: port, SentBy: c.next})
+		if c.next == "unknown" || c.next == c.first {
+			w.services[holder].Vacated(port)
+		}
+		if c.next != "unknown" {
+			w.services[holder].Seated(registrar.Binding{Tenant: "beta", Extension: "700", Flow: port, SentBy: c.next})
+		}
 		w.Advance(time.Second)
 		w.services[3].Show(talking("a", 1, "101"))
 		w.Advance(10 * time.Second)

@@ -11,7 +11,13 @@ const keptSeats = 1 << 17
 // seats knows which device last had each UDP flow. When a phone is switched off, its NAT may give the port to another
 // tenant's phone, long before the first one's subscriptions expire.
 type seats struct {
-	*recent.Map[sip.Flow, *registrar.Occupant]
+	*recent.Map[sip.Flow, *seat]
+}
+
+type seat struct {
+	registrar.Occupant
+	// vacated says that an earlier device has left the flow, whose Via may have been the same.
+	vacated bool
 }
 
 func (s seats) note(flow sip.Flow, sign registrar.Sign) {
@@ -20,7 +26,7 @@ func (s seats) note(flow sip.Flow, sign registrar.Sign) {
 	}
 	present, _ := s.Get(flow)
 	if present == nil || !present.Made(sign) {
-		present = &registrar.Occupant{}
+		present = &seat{vacated: present != nil && present.vacated}
 	}
 	present.Learn(sign)
 	s.Put(flow, present)
@@ -40,5 +46,5 @@ func (s seats) lost(t *terms) bool {
 	present, _ := s.Get(t.Flow)
 	line := t.subscriber()
 	sign := registrar.Sign{Tenant: line.Tenant, Extension: line.Extension, SentBy: t.SentBy}
-	return present != nil && !present.Has(sign) && !present.Made(sign)
+	return present != nil && !present.Has(sign) && (present.vacated || !present.Made(sign))
 }

@@ -31,6 +31,9 @@ func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 	if challenge != nil {
 		r.noteChallenge(message, flow)
 		r.cfg.Send(*challenge)
+		if seen, tells := SightingOf(message, flow); tells {
+			r.Notice(seen)
+		}
 		return
 	}
 	req, fault := readRequest(now, message, flow, who, r.recognise(flow, SignOf(message, flow, who.Tenant, who.Extension)))

@@ -20,12 +20,16 @@ type Sign struct {
 
 // SignOf reads the sign of a line's request.
 func SignOf(request *sipgo.Request, flow sip.Flow, tenant, extension string) Sign {
-	agent := strings.Join(sip.Values(request, "User-Agent"), " ")
-	sign := Sign{Tenant: tenant, Extension: extension, Agent: strings.ToValidUTF8(agent[:min(len(agent), maxAgent)], "")}
+	sign := Sign{Tenant: tenant, Extension: extension, Agent: agentIn(request, "User-Agent")}
 	if via := request.Via(); flow.Transport == sip.UDP && !isSource(via.Host, via.Port, flow) {
 		sign.SentBy = shortHash(via.SentBy())
 	}
 	return sign
+}
+
+func agentIn(message sipgo.Message, header string) string {
+	agent := strings.Join(sip.Values(message, header), " ")
+	return strings.ToValidUTF8(agent[:min(len(agent), maxAgent)], "")
 }
 
 // Sign returns the sign of the REGISTER that stored the binding.

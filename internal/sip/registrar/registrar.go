@@ -56,6 +56,8 @@ type Config struct {
 	Flows     Flows // Nil where there are no sockets.
 	// Seated, if set, gets each binding whose device is the last to have had its UDP flow.
 	Seated func(Binding)
+	// Vacated, if set, gets each UDP flow that is found to lead to another device than its bindings'.
+	Vacated func(sip.Flow)
 	// Push wakes a mobile, and does not block.
 	Push func(notice push.Notice, done func(error))
 	Rand *rand.Rand

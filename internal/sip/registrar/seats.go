@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/sip"
@@ -11,8 +12,9 @@ type seat struct {
 	flow    sip.Flow
 	device  Occupant
 	since   time.Time // When it was last known to have the flow.
-	entries int
-	ousted  bool // Another device has the flow, so the sweep removes these bindings.
+	entries []*entry
+	ousted  bool // Another device has the flow, so these bindings are to be removed.
+	inquiry *inquiry
 }
 
 // sit gives an entry the seat of its binding, and ousts the earlier of two devices on one flow.
@@ -25,18 +27,33 @@ func (r *Registrar) sit(e *entry, seen time.Time) {
 	if e.seat = present; present == nil || !present.device.Made(e.Sign()) {
 		e.seat = &seat{flow: e.Flow, ousted: present != nil && seen.Before(present.since)}
 	}
+	if e.seat == present && len(e.phone.jobs) > 0 && present.doubts(e.Sign()) { // Without a job, the binding is inherited.
+		r.inquire(present, &inquiry{stranger: e.Sign(), registered: true})
+	}
 	e.seat.device.Learn(e.Sign())
-	if e.seat.entries++; seen.After(e.seat.since) {
+	if e.seat.entries = append(e.seat.entries, e); seen.After(e.seat.since) {
 		e.seat.since = seen
 	}
 	if !e.seat.ousted && e.seat != present {
 		if r.seats[e.Flow] = e.seat; present != nil {
-			present.ousted = true
+			r.oust(present)
 		}
 	}
 	if !e.seat.ousted && r.cfg.Seated != nil {
 		r.cfg.Seated(e.Binding)
 	}
+}
+
+// oust does not wait for the sweep, since calls go to the new device until the store has been told.
+func (r *Registrar) oust(s *seat) {
+	s.ousted = true
+	r.cfg.Loop.Post(func() {
+		for _, e := range slices.Clone(s.entries) {
+			if len(e.phone.jobs) == 0 {
+				r.removeIfDue(e)
+			}
+		}
+	})
 }
 
 // recognise completes a request's sign, so that an heir can tell from the bindings alone which are one device's.
@@ -51,7 +68,7 @@ func (e *entry) ousted() bool { return e.seat != nil && e.seat.ousted }
 
 func (r *Registrar) rise(e *entry) {
 	if s := e.seat; s != nil {
-		if s.entries--; s.entries == 0 && !s.ousted {
+		if s.entries = slices.DeleteFunc(s.entries, func(other *entry) bool { return other == e }); len(s.entries) == 0 && !s.ousted {
 			delete(r.seats, s.flow)
 		}
 		e.seat = nil

@@ -90,16 +90,20 @@ func (r *Registrar) sweep() {
 		case len(e.phone.jobs) > 0:
 			r.hurry(e.phone) // Its REGISTER may have come before its binding was read, or before the call.
 		case r.due(e, now):
-			r.amend(e, func(stored []Binding, i int) []Binding {
-				if !r.due(e, r.cfg.Loop.Now()) { // The job has waited through an outage.
-					return stored
-				}
-				return slices.Delete(stored, i, i+1)
-			})
+			r.removeIfDue(e)
 		case now.After(e.upkeep) && r.cfg.Flows != nil:
 			e.upkeep = now.Add(r.tend(e))
 		}
 	}
+}
+
+func (r *Registrar) removeIfDue(e *entry) {
+	r.amend(e, func(stored []Binding, i int) []Binding {
+		if !r.due(e, r.cfg.Loop.Now()) { // The job has waited through an outage.
+			return stored
+		}
+		return slices.Delete(stored, i, i+1)
+	})
 }
 
 // due reports whether the entry's binding is to be removed.

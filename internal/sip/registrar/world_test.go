@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -98,7 +99,7 @@ func (w *world) takeOver(ip netip.Addr) {
 	address.Rev, w.sessions[ip] = result.Rev, session
 	w.holders[ip] = registrar.New(registrar.Config{
 		Loop: w, Ledger: session, Store: w.store.Session(w.t.Context(), self), Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, self),
-		Push:   w.push,
+		Push: w.push, Vacated: func(sip.Flow) { w.seated = "" },
 		Seated: func(b registrar.Binding) { w.seated = b.Extension },
 		Send:   func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	})
@@ -167,7 +168,7 @@ func (w *world) deliver(p *siptest.Phone, data []byte) {
 // ask delivers an authenticated REGISTER, and returns it without letting time pass.
 func (w *world) ask(p *siptest.Phone, lines ...string) []byte {
 	data := p.Register(lines...)
-	if w.deliver(p, data); len(w.sent) == 1 && p.Learn(w.answer()) {
+	if w.deliver(p, data); len(w.sent) > 0 && p.Learn(w.answer()) {
 		data = p.Register(lines...)
 		w.deliver(p, data)
 	}
@@ -176,6 +177,7 @@ func (w *world) ask(p *siptest.Phone, lines ...string) []byte {
 
 func (w *world) answer() *sipgo.Response {
 	w.t.Helper()
+	w.sent = slices.DeleteFunc(w.sent, func(p sip.Packet) bool { return bytes.HasPrefix(p.Data, []byte("OPTIONS ")) })
 	if len(w.sent) != 1 {
 		w.t.Fatalf("%d answers", len(w.sent))
 	}

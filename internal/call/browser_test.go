@@ -19,8 +19,8 @@ import (
 
 // handshakes is the browsers' DTLS. Each flight takes one of the anchors' ticks. An anchor that is the client must finish it itself.
 type handshakes struct {
-	failing bool
-	all     map[webrtc.Secret]*handshake
+	failing, closed bool
+	all             map[webrtc.Secret]*handshake
 }
 
 type handshake struct {
@@ -40,6 +40,10 @@ func (h *handshakes) of(secret webrtc.Secret) *handshake {
 }
 
 func (w *world) tellNews(a *anchor, spec media.Spec, r *media.Report) (news bool) {
+	if w.handshakes.closed && spec.WebRTC.On() {
+		r.Handshake = &media.Handshake{Association: spec.WebRTC.Association(), Closed: true}
+		return true
+	}
 	if spec.WebRTC.Fingerprint == "" || spec.SRTP.Suite != "" {
 		return w.tellOfPlayer(a, spec, r)
 	}
@@ -103,6 +107,28 @@ func TestABrowserKeepsItsKeysThroughACrashThatFollowsItsHandshake(t *testing.T) 
 			expect(w, "whether the stored call is sealed", sdp.NamesSuite(call.value), true)
 		}
 	})
+}
+
+func TestThePeerOfAClosedTabIsClearedWithinSeconds(t *testing.T) {
+	for _, c := range []struct{ audio, connection bool }{{true, true}, {true, false}, {false, true}} {
+		scripted(t, func(w *world) {
+			tab := w.browser("100")
+			a, b := w.connect(tab, "101", w.phone("101"))
+			w.wait(5 * time.Second)
+			closed := w.now
+			if w.handshakes.closed, tab.silent = c.audio, true; c.connection {
+				disconnect(tab)
+			}
+			w.wait(6 * time.Second)
+			if expect(w, "that its peer is cleared", b.State == calltest.Down, c.audio && c.connection); b.State == calltest.Down {
+				w.wait(time.Minute)
+				near(w, "the bill", w.recordOf(a).BillableMS, closed.Sub(*w.recordOf(a).AnsweredAt))
+			}
+			tab.Off, a.State = true, calltest.Down
+			b.HangUp()
+			w.wait(2 * time.Minute)
+		})
+	}
 }
 
 func TestABrowserWhoseHandshakesFailIsClearedUnlessItCallsForHelp(t *testing.T) {

@@ -15,9 +15,10 @@ type WebRTC struct {
 	Fingerprint webrtc.Fingerprint `cbor:"2,keyasint,omitempty"`
 	// Client says that the anchor begins the handshake.
 	Client bool `cbor:"3,keyasint,omitempty"`
-	// Hello and LastFlight are those of the Handshake that was last saved.
+	// Hello, LastFlight and KeyBlock are those of the Handshake that was last saved.
 	Hello      string `cbor:"5,keyasint,omitempty"`
 	LastFlight string `cbor:"4,keyasint,omitempty"`
+	KeyBlock   string `cbor:"6,keyasint,omitempty" level:"3"`
 }
 
 // On reports whether the end is one of WebRTC.
@@ -38,4 +39,8 @@ type Handshake struct {
 	SRTP  SRTP   `cbor:"2,keyasint,omitzero"`
 	// LastFlight, in base64, is sent whenever the end repeats its own.
 	LastFlight string `cbor:"3,keyasint,omitempty"`
+	// KeyBlock is a webrtc.KeyBlock in base64.
+	KeyBlock string `cbor:"5,keyasint,omitempty" level:"3"`
+	// Closed is only in a report. It says that the end has since given the keys up.
+	Closed bool `cbor:"6,keyasint,omitempty" level:"3"`
 }

@@ -1,21 +1,33 @@
 package leg
 
 import (
+	"cmp"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
 	"stayline/internal/media"
 	"stayline/internal/media/webrtc"
 	"stayline/internal/sip"
 	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/txn"
 )
 
 // maxHandshakes bounds the DTLS handshakes that may fail in a row.
 const maxHandshakes = 3
 
+// closingTime lets the BYE or the new offer arrive that usually follows close_notify.
+const closingTime = 2 * time.Second
+
 // DTLS is what has come of the handshakes with a browser. It spans all the end's anchors.
 type DTLS struct {
 	Saved    *media.Handshake `cbor:"1,keyasint,omitempty"`
 	Failures int              `cbor:"2,keyasint,omitempty"`
+
+	closedAt time.Time // Of the first report of close_notify.
+	asked    bool      // The end has since been sent OPTIONS.
 }
 
 // isBrowser reports whether the end is to be offered WebRTC.
@@ -47,7 +59,20 @@ func (d *DTLS) progress(w *media.WebRTC) (h media.Handshake) {
 // key gives a Spec what has been saved of the handshake.
 func (d *DTLS) key(spec *media.Spec) {
 	saved := d.progress(&spec.WebRTC)
-	spec.SRTP, spec.WebRTC.Hello, spec.WebRTC.LastFlight = saved.SRTP, saved.Hello, saved.LastFlight
+	spec.SRTP, spec.WebRTC.Hello, spec.WebRTC.LastFlight, spec.WebRTC.KeyBlock = saved.SRTP, saved.Hello, saved.LastFlight, saved.KeyBlock
+}
+
+// closed does not wait for an end to reconnect if it has closed both its audio and its connection, as a closed tab has.
+// Only a request shows the second. The report is repeated.
+func (d *DTLS) closed(s Side) {
+	switch d.closedAt = cmp.Or(d.closedAt, s.Now); {
+	case s.State != Up || s.Now.Sub(d.closedAt) < closingTime || s.Call.Status().Emergency:
+	case s.Path.Lost():
+		s.Presence().vanish()
+	case !d.asked && s.Presence().mayProbe():
+		d.asked = true
+		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+	}
 }
 
 // take acts on an anchor's news of a handshake. No holder can go on with one that another began as the client. The end
@@ -58,7 +83,10 @@ func (d *DTLS) take(s Side, news *media.Handshake) {
 	}
 	expected := s.webRTC()
 	switch saved := d.progress(&expected); {
-	case news.Association != expected.Association() || saved.SRTP.Suite != "" || news.Hello != "" && saved.Hello != "":
+	case news.Association != expected.Association():
+	case news.Closed:
+		d.closed(s)
+	case saved.SRTP.Suite != "" || news.Hello != "" && saved.Hello != "":
 	case news.Hello != "" || news.SRTP.Suite != "":
 		*d = DTLS{Saved: news}
 		s.Note(Granted)

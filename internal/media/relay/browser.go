@@ -17,6 +17,10 @@ type browser struct {
 	// checked holds the latest sources of good ICE checks. DTLS is taken only from these, and from the latched one.
 	checked   [8]netip.AddrPort
 	handshake *handshake // Nil once the Spec has keys.
+	// repeats counts the last flights that were given new numbers. Those are bounded, since an end may answer each.
+	repeats int
+	// closed is the KeyBlock under which the end has sent close_notify.
+	closed string
 }
 
 // expectBrowser comes before the anchor takes the Spec.
@@ -51,7 +55,7 @@ func (r *Relay) followHandshake(a *anchor) {
 	if b := a.browser; a.srtp == nil {
 		b.handshake.advance(r)
 	} else if b.handshake != nil {
-		b.handshake.send(r, decoded(nil, a.spec.WebRTC.LastFlight))
+		b.handshake.send(r, a.lastFlight(b.handshake.latest))
 		b.handshake = nil
 	}
 }
@@ -100,14 +104,29 @@ func (a *anchor) takeDTLS(e *link.Entry, w *worker) (reply []byte) {
 	case b.handshake != nil:
 		return b.handshake.take(w.relay, e.Data, e.From)
 	case webrtc.InHandshake(e.Data):
-		return decoded(w.plain[:0], a.spec.WebRTC.LastFlight)
+		return a.lastFlight(webrtc.CopyOf(e.Data))
+	case a.keyBlock().Closes(e.Data):
+		b.closed = a.spec.WebRTC.KeyBlock
 	}
 	return nil
 }
 
-func (a *anchor) handshakeNews() *media.Handshake {
-	if !a.lacksKeys() {
-		return nil
+func (a *anchor) keyBlock() webrtc.KeyBlock { return decoded(nil, a.spec.WebRTC.KeyBlock) }
+
+func (a *anchor) lastFlight(asked webrtc.Copy) []byte {
+	flight := decoded(nil, a.spec.WebRTC.LastFlight)
+	if a.browser.repeats++; a.browser.repeats > maxGreetings {
+		return flight
 	}
-	return a.browser.handshake.news()
+	return asked.Answer(flight, a.keyBlock())
+}
+
+func (a *anchor) handshakeNews() *media.Handshake {
+	switch b := a.browser; {
+	case a.lacksKeys():
+		return b.handshake.news()
+	case b != nil && b.closed != "" && b.closed == a.spec.WebRTC.KeyBlock:
+		return &media.Handshake{Association: a.spec.WebRTC.Association(), Closed: true}
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"stayline/internal/base/level"
 	"stayline/internal/base/priority"
 	"stayline/internal/media"
 	"stayline/internal/media/engine"
@@ -21,11 +22,14 @@ const maxGreetings = 32
 type handshake struct {
 	anchor *anchor
 	from   netip.AddrPort // Of the end's last datagram.
+	latest webrtc.Copy
 	// A server has flights and, once its Spec has the ClientHello, a server. A client has neither.
 	flights webrtc.Flights
 	server  *webrtc.Server
 	client  *webrtc.Client
 
+	// renumbers is false while an earlier build may send the last flight, whose numbers would then be below the greeting's.
+	renumbers   bool
 	greetings   int
 	busy, ended bool
 	agreed      webrtc.Agreement // Zero if it has failed.
@@ -75,14 +79,21 @@ func (r *Relay) shakeHands(ctx context.Context) {
 
 // take returns the reply to a datagram, if that is known already.
 func (h *handshake) take(r *Relay, datagram []byte, from netip.AddrPort) []byte {
-	if h.from = from; h.client != nil {
+	if h.from, h.latest = from, max(h.latest, webrtc.CopyOf(datagram)); h.client != nil {
 		h.client.Take(datagram)
 	} else if h.flights.Take(datagram) && h.server != nil && h.greetings < maxGreetings {
 		h.greetings++
-		return h.server.Greeting
+		return h.greeting()
 	}
 	h.advance(r)
 	return nil
+}
+
+func (h *handshake) greeting() []byte {
+	if !h.renumbers {
+		return h.server.Greeting
+	}
+	return h.latest.Answer(h.server.Greeting, nil)
 }
 
 // advance follows each datagram, check and Install.
@@ -134,8 +145,8 @@ func (h *handshake) greet(r *Relay, spec *media.WebRTC) {
 			h.end(r, webrtc.Agreement{}, err)
 			return
 		}
-		h.server, h.busy = server, false
-		h.send(r, server.Greeting)
+		h.server, h.busy, h.renumbers = server, false, r.routes.Load().view.Level >= level.Three
+		h.send(r, h.greeting())
 		h.advance(r)
 	})
 }
@@ -189,6 +200,7 @@ func (h *handshake) news() *media.Handshake {
 		news.Hello = encode(h.flights.Hello())
 	} else if spec.Fingerprint.Names(agreed.Certificate) {
 		news.SRTP, news.LastFlight = media.SRTP{Suite: agreed.Suite, RemoteKey: agreed.RemoteKey, LocalKey: agreed.LocalKey}, encode(agreed.LastFlight)
+		news.KeyBlock = encode(agreed.KeyBlock)
 	}
 	return news
 }

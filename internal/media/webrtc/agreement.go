@@ -22,6 +22,7 @@ type Agreement struct {
 	Certificate []byte
 	// LastFlight is a server's, and has not been sent. The client uses no key until it has it.
 	LastFlight []byte
+	KeyBlock   KeyBlock // Only a server has it.
 }
 
 func agree(exporter srtp.KeyingMaterialExporter, profile dtls.SRTPProtectionProfile, client bool, certificate []byte) (Agreement, error) {

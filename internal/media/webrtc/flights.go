@@ -36,11 +36,9 @@ func InHandshake(datagram []byte) bool {
 
 // Take passes over whatever does not fit. It reports whether the datagram ends a copy of the ClientHello.
 func (f *Flights) Take(datagram []byte) (hello bool) {
-	records, _ := recordlayer.UnpackDatagram(datagram)
-	for _, record := range records {
-		var header recordlayer.Header
+	for header, record := range recordsIn(datagram) {
 		switch {
-		case header.Unmarshal(record) != nil || header.ContentType != protocol.ContentTypeHandshake:
+		case header.ContentType != protocol.ContentTypeHandshake:
 		case header.Epoch == 0:
 			hello = f.takeFragments(record[recordlayer.FixedHeaderSize:]) || hello
 		case f.finished == nil:

@@ -151,12 +151,15 @@ func (s *Server) Finish(f *Flights) (Agreement, error) {
 	if err != nil {
 		return Agreement{}, fmt.Errorf("the client's key: %w", err)
 	}
-	lastFlight, err := s.finished(master, f.finished, append(transcript, proof...))
+	// With SHA-256 and these sizes, none of the key schedule can fail.
+	keys, _ := prf.GenerateEncryptionKeys(master, s.clientRandom[:], s.serverRandom[:], 0, keySize, ivSize, sha256.New)
+	block := KeyBlock(slices.Concat(keys.ServerWriteKey, keys.ServerWriteIV, keys.ClientWriteKey, keys.ClientWriteIV))
+	lastFlight, err := finished(block.cipher(), master, f.finished, append(transcript, proof...))
 	if err != nil {
 		return Agreement{}, fmt.Errorf("the client's Finished: %w", err)
 	}
 	agreed, err := agree(exporter{s, master}, s.profile, false, client)
-	agreed.LastFlight = lastFlight
+	agreed.LastFlight, agreed.KeyBlock = lastFlight, block
 	return agreed, err
 }
 
@@ -196,10 +199,7 @@ func (s *Server) masterSecret(exchange, transcript []byte) ([]byte, error) {
 }
 
 // finished checks the client's record, and returns ours.
-func (s *Server) finished(master, record, transcript []byte) ([]byte, error) {
-	// With SHA-256 and these sizes, none of the key schedule can fail.
-	keys, _ := prf.GenerateEncryptionKeys(master, s.clientRandom[:], s.serverRandom[:], 0, keySize, ivSize, sha256.New)
-	cipher, _ := ciphersuite.NewGCM(keys.ServerWriteKey, keys.ServerWriteIV, keys.ClientWriteKey, keys.ClientWriteIV)
+func finished(cipher *ciphersuite.GCM, master, record, transcript []byte) ([]byte, error) {
 	expected, _ := prf.VerifyDataClient(master, transcript, sha256.New)
 	plain, err := cipher.Decrypt(recordlayer.Header{}, slices.Clone(record))
 	if err != nil {

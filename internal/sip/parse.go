@@ -178,10 +178,21 @@ func (p parser) headers(message sipgo.Message, fields string) (fault *Malformed)
 				fault = firstOf(fault, badRequest("Bad "+kind.name))
 				continue
 			}
-			message.AppendHeader(header)
+			message.AppendHeader(withRouteParams(header, item))
 		}
 	}
 	return fault
+}
+
+// withRouteParams keeps a Record-Route as text if it has parameters after its URI, for which sipgo's type has no room.
+func withRouteParams(header sipgo.Header, item string) sipgo.Header {
+	route, is := header.(*sipgo.RecordRouteHeader)
+	for i := 0; is && i < len(item); i = skipEnclosed(item, i) {
+		if item[i] == ';' && strings.HasSuffix(strings.TrimSpace(item[:i]), ">") {
+			return sipgo.NewHeader(route.Name(), string(Append(AppendURI([]byte("<"), &route.Address), ">", item[i:])))
+		}
+	}
+	return header
 }
 
 // parse reads one value in any spelling. It returns nil for a bad one.

@@ -95,7 +95,7 @@ func (l *Leg) aim(spec *media.Spec) {
 	remote, d := l.Session.Remote, &l.Audio.Destination
 	switch {
 	case d.Service.IsValid():
-		remote.RTP, remote.RTCPPort, spec.Direct = netip.AddrPortFrom(d.Service, remote.RTP.Port()), 0, true
+		remote.RTP, remote.RTCPPort, remote.RTCPHost, spec.Direct = netip.AddrPortFrom(d.Service, remote.RTP.Port()), 0, netip.Addr{}, true
 	case d.Addresses[0].IsValid():
 		remote.RTP, spec.Aliases = netip.AddrPortFrom(d.Addresses[0], remote.Named.Port), [media.MaxAliases]netip.Addr(d.Addresses[1:])
 	case !remote.RTP.IsValid() || l.Audio.Forbidden || !inet.SameFamily(remote.RTP.Addr(), l.Audio.Anchor.Addr()):

@@ -245,12 +245,7 @@ func (in *Incoming) Accept(s Side, earlyMedia bool) {
 func (in *Incoming) settleReinvite(s Side) {
 	switch far := s.far(); {
 	case in.Exchange.Delayed():
-		offer := s.offers().reoffer()
-		offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
-		if inUse := s.Session.Codecs(); offer.Codecs.Shared(inUse) == nil {
-			offer.Codecs = offer.Codecs.With(inUse) // The end cannot refuse this offer.
-		}
-		s.Session.SetLocal(offer, s.Rand)
+		s.Session.SetLocal(s.offers().solicited(), s.Rand)
 		s.Note(Agreed)
 	case s.offers().takeOffer(in.Offer):
 	case far.waits():
@@ -271,6 +266,19 @@ func (in *Incoming) settleReinvite(s Side) {
 	}
 	in.Exchange = in.Exchange.Sent()
 	in.Finish(s, sipgo.StatusOK)
+}
+
+// solicited returns the offer for a re-INVITE that has none. The peer's other codecs follow those in use (RFC 3261 §14.2).
+func (s offers) solicited() sdp.Description {
+	offer := s.reoffer()
+	offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
+	if inUse := s.Session.Codecs(); offer.Codecs.Shared(inUse) == nil {
+		offer.Codecs = offer.Codecs.With(inUse) // The end cannot refuse this offer.
+	}
+	if far := s.far(); far.Answered && !far.Session.RefusesChange && !offer.Codecs.Fax() && offer.WebRTC == nil {
+		offer.Codecs = offer.Codecs.With(far.Session.Named()).InOneStream()
+	}
+	return offer
 }
 
 func (in *Incoming) acked(s Side, req *sipgo.Request) {

@@ -97,6 +97,9 @@ func (w wire) accept(req *sipgo.Request, flow sip.Flow) txn.Server {
 }
 
 func (w wire) respond(server *txn.Server, content txn.Content) {
+	if server.Status == sipgo.StatusNotAcceptableHere { // RFC 3261 §14.2.
+		content.Fields = content.Fields.With("Warning", `399 stayline "The offer has no codec or encryption that can be used"`)
+	}
 	packet := sip.Packet{Flow: server.Flow, Data: server.Response(content)}
 	if server.Flow == w.Path.Flow {
 		packet.Dial = w.Path.Dial // RFC 3261 §18.2.2.

@@ -27,6 +27,8 @@ type Dialog struct {
 	Target string `cbor:"6,keyasint"`
 	// Routes are URIs, nearest hop first.
 	Routes []string `cbor:"7,keyasint,omitempty"`
+	// RouteParams has what followed each in the end's INVITE, if any had parameters there.
+	RouteParams []string `cbor:"12,keyasint,omitempty" level:"3"`
 	// Seq is the CSeq of our last request.
 	Seq uint32 `cbor:"8,keyasint"`
 	// NextRemote is the lowest CSeq that a new request from the end may have (§12.2.2).
@@ -43,9 +45,10 @@ func Accept(invite *sipgo.Request, tag string) Dialog {
 	d := Dialog{
 		CallID: invite.CallID().Value(), LocalTag: tag, RemoteTag: from.Params.GetOr("tag", ""),
 		Local: enclosed(&to.Address), Remote: enclosed(&from.Address),
-		Target: text(&from.Address), Routes: recordRoutes(invite.Headers()), NextRemote: invite.CSeq().SeqNo + 1,
+		Target: text(&from.Address), NextRemote: invite.CSeq().SeqNo + 1,
 		Secure: invite.Recipient.IsEncrypted(),
 	}
+	d.Routes, d.RouteParams = recordRoutes(invite.Headers())
 	d.Refresh(&invite.MessageData)
 	return d
 }
@@ -69,7 +72,8 @@ func Answered(res *sipgo.Response) Dialog {
 
 // Establish takes the end's side from a response to our first INVITE (§12.1.2, §13.2.2.4).
 func (d *Dialog) Establish(res *sipgo.Response) {
-	d.RemoteTag, d.Routes = res.To().Params.GetOr("tag", ""), recordRoutes(res.Headers())
+	d.RemoteTag = res.To().Params.GetOr("tag", "")
+	d.Routes, _ = recordRoutes(res.Headers())
 	slices.Reverse(d.Routes)
 	d.Refresh(&res.MessageData)
 }
@@ -83,22 +87,30 @@ func (d *Dialog) Refresh(m *sipgo.MessageData) {
 	}
 }
 
-func recordRoutes(headers []sipgo.Header) []string {
-	var routes []string
+func recordRoutes(headers []sipgo.Header) (routes, params []string) {
 	for _, header := range headers {
 		if route, ok := header.(*sipgo.RecordRouteHeader); ok {
 			routes = append(routes, text(&route.Address))
+		} else if header.Name() == "Record-Route" {
+			uri, rest, _ := strings.Cut(strings.TrimPrefix(header.Value(), "<"), ">")
+			params = append(append(params, make([]string, len(routes)-len(params))...), rest)
+			routes = append(routes, uri)
 		}
 	}
-	return routes
+	return routes, params
 }
 
 // RecordRoute returns the lines that a response to the end's first INVITE repeats.
-func (d *Dialog) RecordRoute() txn.Fields { return routeFields("Record-Route", d.Routes) }
+func (d *Dialog) RecordRoute() txn.Fields {
+	return routeFields("Record-Route", d.Routes, d.RouteParams...)
+}
 
-func routeFields(name string, routes []string) (fields txn.Fields) {
-	for _, route := range routes {
-		fields = fields.With(name, "<"+route+">")
+func routeFields(name string, routes []string, params ...string) (fields txn.Fields) {
+	for i, route := range routes {
+		if route = "<" + route + ">"; i < len(params) {
+			route += params[i]
+		}
+		fields = fields.With(name, route)
 	}
 	return fields
 }

@@ -24,12 +24,14 @@ type Description struct {
 	RTP   netip.AddrPort `cbor:"1,keyasint,omitzero"`
 	Named Named          `cbor:"140,keyasint,omitzero" level:"1"`
 	// RTCPPort is set when RTCP is not on the port after RTP's (RFC 3605).
-	RTCPPort  uint16    `cbor:"2,keyasint,omitempty"`
-	Codecs    Codecs    `cbor:"3,keyasint,omitempty"`
-	Ptime     int       `cbor:"4,keyasint,omitempty"`
-	Direction Direction `cbor:"5,keyasint,omitempty"`
-	Profile   string    `cbor:"6,keyasint,omitempty"`
-	Crypto    Crypto    `cbor:"7,keyasint,omitzero"`
+	RTCPPort uint16 `cbor:"2,keyasint,omitempty"`
+	// RTCPHost is set when it is not at RTP's address.
+	RTCPHost  netip.Addr `cbor:"142,keyasint,omitzero" level:"3"`
+	Codecs    Codecs     `cbor:"3,keyasint,omitempty"`
+	Ptime     int        `cbor:"4,keyasint,omitempty"`
+	Direction Direction  `cbor:"5,keyasint,omitempty"`
+	Profile   string     `cbor:"6,keyasint,omitempty"`
+	Crypto    Crypto     `cbor:"7,keyasint,omitzero"`
 	// WebRTC goes with the suite DTLS. An end's description then has no address, since ICE finds that.
 	WebRTC *WebRTC `cbor:"141,keyasint,omitempty" level:"2"`
 	// Declined holds the m= lines of the other streams, with port 0, and for WebRTC their a=mid. The audio stream comes before the one
@@ -49,15 +51,12 @@ func (d *Description) Known() bool { return len(d.Codecs) > 0 }
 
 // RTCP returns where RTCP is to be sent.
 func (d *Description) RTCP() netip.AddrPort {
-	if d.RTCPPort != 0 {
-		return netip.AddrPortFrom(d.RTP.Addr(), d.RTCPPort)
-	}
-	return netip.AddrPortFrom(d.RTP.Addr(), d.RTP.Port()+1)
+	return netip.AddrPortFrom(cmp.Or(d.RTCPHost, d.RTP.Addr()), cmp.Or(d.RTCPPort, d.RTP.Port()+1))
 }
 
 // Equal reports whether two descriptions say the same.
 func (d *Description) Equal(other *Description) bool {
-	return d.RTP == other.RTP && d.Named == other.Named && d.RTCPPort == other.RTCPPort && slices.Equal(d.Codecs, other.Codecs) &&
+	return d.RTP == other.RTP && d.Named == other.Named && d.RTCPPort == other.RTCPPort && d.RTCPHost == other.RTCPHost && slices.Equal(d.Codecs, other.Codecs) &&
 		d.Ptime == other.Ptime && d.Direction == other.Direction && d.Profile == other.Profile &&
 		d.Crypto == other.Crypto && d.WebRTC.equal(other.WebRTC) && slices.Equal(d.Declined, other.Declined) && d.Position == other.Position
 }

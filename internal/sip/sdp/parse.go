@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"stayline/internal/base/inet"
 )
 
 // The reasons for which Parse fails.
@@ -205,6 +207,7 @@ func parseStream(session, stream *section) (Description, error) {
 		d.Direction |= SendOnly // RFC 2543's hold (RFC 3264 §8.4).
 	case ip.IsValid():
 		d.RTP = netip.AddrPortFrom(ip.Unmap().WithZone(""), port)
+		d.RTCPHost = d.rtcpHost(attributes)
 	case len(host) > maxValue:
 		return Description{}, errors.New("the address in the c= line is too long")
 	default:
@@ -229,6 +232,21 @@ func (d *Description) take(attribute attribute, rtpPort uint16) {
 	case attribute.name == "crypto" && d.Crypto.Suite == "":
 		d.Crypto, _ = parseCrypto(strings.Clone(attribute.value))
 	}
+}
+
+// rtcpHost returns the address in a=rtcp, if that is another of RTP's kind. A NAT that rewrites only the c= line leaves a private one there.
+func (d *Description) rtcpHost(attributes []attribute) (host netip.Addr) {
+	for _, attribute := range attributes {
+		if attribute.name == "rtcp" {
+			host, _ = netip.ParseAddr(attribute.value[strings.LastIndexByte(attribute.value, ' ')+1:])
+		}
+	}
+	rtp := d.RTP.Addr()
+	if host = host.Unmap().WithZone(""); host == rtp || d.RTCPPort == d.RTP.Port() || !host.IsGlobalUnicast() || !rtp.IsGlobalUnicast() ||
+		!inet.SameFamily(host, rtp) || inet.BehindNAT(host) != inet.BehindNAT(rtp) {
+		return netip.Addr{}
+	}
+	return host
 }
 
 func parseCodecs(formats []string, attributes []attribute) (Codecs, error) {

@@ -100,7 +100,8 @@ func (s *Session) Wants() sdp.Codecs {
 
 // Describe fills a frame, which says how the audio is carried, with our address, our key and the codecs.
 func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, ptime int) sdp.Description {
-	frame.RTP, frame.Named, frame.RTCPPort, frame.Codecs, frame.Ptime = at.RTP, sdp.Named{}, 0, codecs.InOneStream(), ptime
+	frame.RTP, frame.Named, frame.RTCPPort, frame.RTCPHost = at.RTP, sdp.Named{}, 0, netip.Addr{}
+	frame.Codecs, frame.Ptime = codecs.InOneStream(), ptime
 	if suite := frame.Crypto.Suite; suite != "" {
 		if s.Key == "" || s.Local.Known() && s.Local.Crypto.Suite != suite {
 			s.Key = sdp.NewKey(suite, at.Rand)

@@ -10,6 +10,6 @@
 
 **Test.** `TestAnInviteThatFollowsAnOutageIsAsOldAsWhatWentUnacknowledgedInIt`. The script is `test/repro/history-old-invite-rings-over-tcp`.
 
-**Cost.** On such a connection, a call that was placed in the last 3 s of a longer outage, or the second after it, gets 503 although it is fresh. A phone that answers a new challenge [no longer does](phones-fresh-call-refused-after-outage.md).
+**Cost.** On such a connection, a call that was placed in the last 3 s of a longer outage, or the second after it, gets 503 although it is fresh. A phone that answers a new challenge [no longer does](phones-fresh-call-refused-after-outage.md), nor does [a call with a Date](undated-call-refused-after-outage.md).
 
 **What is left.** A sender that was itself cut off shows nothing of how long its bytes have waited.

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"net/http"
 	"strings"
 	"time"
 
@@ -67,10 +68,7 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		return true
 	}
 	arrived := at
-	// After an outage a connection's INVITEs are taken for old. One that answers a challenge is no older than that.
-	if challenged := auth.ChallengedAt(request, e.Self); challenged.After(at) && !challenged.After(e.Now()) {
-		at = challenged
-	}
+	at = e.notBefore(request, flow, at)
 	e.Queue.Offer(admission.Call{
 		ID: id, Tenant: call.TenantOf(dir, caller, request), Emergency: call.IsEmergency(dir, request, arrived), At: at,
 		Admit: func() {
@@ -83,6 +81,21 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		Refuse: func() { e.refuse(id, request, flow, at, caller) },
 	}, e.Now())
 	return true
+}
+
+// notBefore returns when an INVITE was written at the earliest. After an outage a connection's are taken for old, but
+// none is older than the challenge that it answers, or than its Date. One in the future shows a wrong clock.
+func (e *Edge) notBefore(request *sipgo.Request, flow sip.Flow, at time.Time) time.Time {
+	now := e.Now()
+	if challenged := auth.ChallengedAt(request, e.Self); challenged.After(at) && !challenged.After(now) {
+		at = challenged
+	}
+	for _, text := range sip.Values(request, "Date") {
+		if date, _ := http.ParseTime(text); flow.Transport.Reliable() && date.After(at) && date.Sub(now) <= time.Second {
+			at = at.Add(min(date.Sub(at), now.Sub(at)))
+		}
+	}
+	return at
 }
 
 // sheds reports whether an INVITE is refused without a challenge.

@@ -3,6 +3,7 @@ package edge
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"slices"
 	"testing"
@@ -187,6 +188,24 @@ func TestANewHolderRefusesNoCopyOfACallThatExists(t *testing.T) {
 		d.Queue.Tick(d.Now().Add(admission.Patience))
 		if clock.Advance(time.Second); (passed == 1) != exists || (len(d.sent) == 1) == exists {
 			t.Errorf("the call exists: %v; %d copies went to its owner, and the caller got %q", exists, passed, d.sent)
+		}
+	}
+}
+
+// refusesAfterOutage reports the fate of a carrier's INVITE that its connection may have held back for 10 s.
+func refusesAfterOutage(t *testing.T, headers func(now time.Time) []string) bool {
+	d := newFullDoor(t, auth.Caller{Trunk: "carrier"})
+	carrier := siptest.Phone{Extension: "100", Domain: "carrier.test", CallID: "c", Flow: sip.Flow{Transport: sip.TCP, Remote: netip.MustParseAddrPort("192.0.2.9:5060")}}
+	d.Screen(siptest.Parse[*sipgo.Request](t, carrier.Invite("101", headers(d.Now())...)), carrier.Flow, d.Now().Add(-10*time.Second))
+	d.Queue.Tick(d.Now().Add(admission.TickEvery))
+	return len(d.sent) > 0
+}
+
+func TestACarriersInviteIsNoOlderThanItsDate(t *testing.T) {
+	for age, refused := range map[time.Duration]bool{0: false, time.Second: false, -time.Second: false, 8 * time.Second: true, -time.Minute: true} {
+		dated := func(now time.Time) []string { return []string{"Date: " + now.Add(-age).UTC().Format(http.TimeFormat)} }
+		if refusesAfterOutage(t, dated) != refused {
+			t.Errorf("at an age of %v, refused is %v", age, !refused)
 		}
 	}
 }

@@ -14,6 +14,6 @@ The first rule read 5215512345678, a Mexican mobile in a form that the tables ha
 
 **Short numbers.** The tables' short numbers include codes for text messages, which can be local numbers too. So they are asked only about digits that begin with 1. Refusing all of those would have broken Stockholm's local numbers.
 Sending every short number out by default would pass the bar on premium numbers, and send mistyped extensions to a carrier. Only the free helplines go without a route of their own.
-Once a prefix could lack its plus, a mistaken `1` for `+1` was accepted, and every outside call got 404. Refusing every country code would refuse 211 too, so only a tenant's own is refused (`test/repro/operator-route-without-plus-accepted`). A longer slip, such as `1212`, still passes.
+Once a prefix could lack its plus, a mistaken `1` for `+1` was accepted, and every outside call got 404. Refusing every country code would refuse 211 too, so only a tenant's own is refused (`test/repro/operator-route-without-plus-accepted`). A longer slip, such as `1212`, [is refused too](bugs/longer-prefix-without-plus-accepted.md).
 
 **Tests.** `internal/call/routing/numbers_test.go`, which also reads an example of every country back through each format.

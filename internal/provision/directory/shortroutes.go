@@ -1,20 +1,27 @@
 package directory
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+)
 
 // checkShortRoutes refuses a route whose prefix is the bare country code of a tenant that it serves, whichever of the two
-// comes last. A pair that is stored already stands in the way of no change.
+// comes last, and a longer one that seems to have lost its plus. What is stored already stands in the way of no change.
 func (e *edit) checkShortRoutes(next *Snapshot, given []Route) {
 	for i, route := range given {
 		ref := Ref{KindRoute, route.Tenant, route.Prefix}
 		if numberPrefix.fits(route.Prefix) || e.base.holds(ref) {
 			continue
 		}
+		codes := map[string]bool{}
 		for tenant := range next.Refs(KindTenant, route.Tenant, "") {
-			if next.countryCode(tenant.Name) == route.Prefix {
-				e.fail(place{"file.routes", i}, "prefix", "prefix %q is a tenant's country code, and needs its plus: +%[1]s", route.Prefix)
-				break
-			}
+			codes[next.countryCode(tenant.Name)] = true
+		}
+		switch at, public := (place{"file.routes", i}), (Ref{KindRoute, route.Tenant, "+" + route.Prefix}); {
+		case codes[route.Prefix]:
+			e.fail(at, "prefix", "prefix %q is a tenant's country code, and needs its plus: +%[1]s", route.Prefix)
+		case !next.holds(public) && (e.base.holds(public) || looksPublic(route.Prefix, codes)):
+			e.fail(at, "prefix", "prefix %q looks like +%[1]s without its plus; if it is a short number, give +%[1]s a route too", route.Prefix)
 		}
 	}
 	for _, claim := range e.domains {
@@ -25,6 +32,16 @@ func (e *edit) checkShortRoutes(next *Snapshot, given []Route) {
 			}
 		}
 	}
+}
+
+// looksPublic reports whether a prefix begins with one of the country codes. Outside North America most short numbers begin with 1.
+func looksPublic(prefix string, codes map[string]bool) bool {
+	for code := range codes {
+		if strings.HasPrefix(prefix, code) && (code != "1" || len(codes) == 1) {
+			return true
+		}
+	}
+	return false
 }
 
 // countryCode is "" for a tenant that does not exist.

@@ -84,7 +84,7 @@ func renumbered(record []byte, sequence uint32) []byte {
 }
 
 func (k KeyBlock) reseal(header recordlayer.Header, record []byte, c Copy) []byte {
-	clients := KeyBlock(slices.Concat(k[len(k)/2:], k[:len(k)/2])).cipher()
+	clients := slices.Concat(k[len(k)/2:], k[:len(k)/2]).cipher()
 	if clients == nil {
 		return nil
 	}

@@ -13,7 +13,7 @@ func TestOnlyTheClientsOwnAlertCloses(t *testing.T) {
 	other, _, _ := shake(t)
 	closing := newRecord(1, 1, &alert.Alert{Level: alert.Warning, Description: alert.CloseNotify})
 	plain, _ := closing.Marshal()
-	sealed, _ := KeyBlock(slices.Concat(server.KeyBlock[20:], server.KeyBlock[:20])).cipher().Encrypt(closing, slices.Clone(plain))
+	sealed, _ := slices.Concat(server.KeyBlock[20:], server.KeyBlock[:20]).cipher().Encrypt(closing, slices.Clone(plain))
 	if !server.KeyBlock.Closes(sealed) {
 		t.Error("its own does not")
 	}

@@ -55,9 +55,9 @@ func (s *step) matchCodecs(waiting, target *leg.Leg) pairing.Match {
 		return match
 	case s.convert(waiting, target):
 		return pairing.Matched
-	case waiting.Deaf() && waiting.IsPhone() && !target.Deaf(): // It may have Opus, which neither was asked for.
+	case waiting.Deaf() && !target.Deaf(): // It may have a codec that a mixer has, and that it was not asked for.
 		return pairing.MatchPlayer(waiting, s.Now, until)
-	case target.Deaf() && target.IsPhone() && !waiting.Deaf() && !target.Ack.Waiting():
+	case target.Deaf() && !waiting.Deaf() && !target.Ack.Waiting():
 		return pairing.MatchPlayer(target, s.Now, until)
 	}
 	return pairing.Unmatchable

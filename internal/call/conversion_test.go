@@ -115,3 +115,15 @@ func TestATransferMovesAnEndToACodecThatCanBeConverted(t *testing.T) {
 		})
 	}
 }
+
+func TestATransferMovesACarrierToACodecThatCanBeConverted(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier, target := w.phone("100"), w.carrier("first"), w.phone("102")
+		desk.Codecs, carrier.Codecs, target.Codecs = []string{opus, g729}, []string{g729}, []string{opus}
+		first, a := w.connect(desk, outside, carrier)
+		carrier.Codecs = []string{g729, pcmu}
+		second, b := w.connect(desk, "102", target)
+		first.TransferTo(second)
+		w.converted(b, a)
+	})
+}

@@ -27,10 +27,10 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	}
 	state := ledger.New()
 	local := voter.NewState(state)
-	consent := &archive.Consent{Own: n.cfg.Records.Retention(), Probe: n.store.Probe(), Members: n.time.Members, Log: n.log}
+	keeping := &archive.Keeping{Own: n.cfg.Records.Retention(), Probe: n.store.Probe(), Members: n.time.Members, Log: n.log}
 	var retention func(context.Context) time.Duration
-	if consent.Own > 0 {
-		retention = consent.Retention
+	if keeping.Own > 0 {
+		retention = keeping.Retention
 	}
 	records, err := archive.Start(ctx, archive.Config{
 		Store: n.store, Ledger: n.ledger, State: state, Local: local, Stranded: call.Stranded,
@@ -50,7 +50,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		Intact: provision.Intact(n.secret),
 		Serve: func(mux *http.ServeMux) {
 			n.time.Serve(mux)
-			consent.Serve(mux)
+			keeping.Serve(mux)
 			serveFormat(mux)
 		},
 	})

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,6 +45,8 @@ type site struct {
 	client  *etcd.Client
 	ledger  *client.Client
 	written int
+	// archives has each member's latest, by its number.
+	archives sync.Map
 }
 
 // newSite starts three members. adjust, if not nil, changes each archive's configuration.
@@ -76,6 +79,7 @@ func foundSite(t *testing.T, size int, adjust func(*archive.Config)) *site {
 		if err != nil {
 			t.Fatal(err)
 		}
+		s.archives.Store(i, a)
 		return a, func() { a.Close(); own.Close() }
 	}
 	s.Launch(founders...)

@@ -30,3 +30,11 @@ func Failing(sink Sink) bool {
 func ProgressIn(fork string, serial ident.Serial) []byte {
 	return codec.Encode(progress{Delivered: place{Serial: serial}, Fork: fork})
 }
+
+// Indexed counts the waiting records that a query would not have to look at first.
+func (a *Archive) Indexed() int {
+	w := &a.db.Load().waiting
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.entries)
+}

@@ -15,6 +15,7 @@ import (
 	"stayline/internal/lab/network"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
+	"stayline/internal/store/storetest"
 )
 
 // ownDisk mounts a file system for a test that has a process to itself. It returns "" in the process that waits for that one.
@@ -103,5 +104,18 @@ func TestAnArchiveIsSalvagedFromAReadOnlyDisk(t *testing.T) {
 		if read != 100 || damaged || err != nil {
 			t.Errorf("read %d of 100 records in %s; damaged: %v, %v", read, dir, damaged, err)
 		}
+	}
+}
+
+func TestAFullArchiveIsReadyForItsFirstQuery(t *testing.T) {
+	disk := ownDisk(t)
+	if disk == "" {
+		return
+	}
+	s := archivingOn(t, disk)
+	nettest.Must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, "size=100m"))
+	s.write(10)
+	for _, a := range s.archives.Range {
+		storetest.Eventually(t, "the waiting records are indexed", func() bool { return a.(*archive.Archive).Indexed() == 10 })
 	}
 }

@@ -53,6 +53,8 @@ func (d *database) add(ctx context.Context, rows []row, held holding) (err error
 	return nil
 }
 
+const selectByID = `SELECT rev, body FROM records WHERE id = ?`
+
 func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err error) {
 	// The transaction has the context. One for each statement would cost the driver a goroutine a row.
 	ctx := context.Background()
@@ -68,7 +70,7 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err err
 			return errors.Join(err, addReached(ctx, tx, &record))
 		}
 		stored := row{Place: place{ID: record.ID}}
-		if err := tx.QueryRowContext(ctx, `SELECT rev, body FROM records WHERE id = ?`, record.ID).Scan(&stored.Place.Serial, &stored.Body); err != nil {
+		if err := tx.QueryRowContext(ctx, selectByID, record.ID).Scan(&stored.Place.Serial, &stored.Body); err != nil {
 			return err
 		}
 		earlier, err := stored.decode()

@@ -16,8 +16,8 @@ const (
 	retentionPatience = time.Second
 )
 
-// Consent keeps a member from deleting records that another keeps, so that all list the same whatever their settings.
-type Consent struct {
+// Keeping stops a member from deleting records that another keeps, so that all list the same whatever their settings.
+type Keeping struct {
 	// Own is this member's retention. 0 keeps records for ever.
 	Own     time.Duration
 	Probe   *probe.Client
@@ -28,20 +28,20 @@ type Consent struct {
 }
 
 // Serve makes a member's probe port tell its retention.
-func (c *Consent) Serve(mux *http.ServeMux) {
-	askRetention.Serve(mux, func(context.Context, struct{}) (time.Duration, error) { return c.Own, nil })
+func (k *Keeping) Serve(mux *http.ServeMux) {
+	askRetention.Serve(mux, func(context.Context, struct{}) (time.Duration, error) { return k.Own, nil })
 }
 
 // Retention returns the longest retention among the members that answer, or 0 unless a majority do.
-func (c *Consent) Retention(ctx context.Context) time.Duration {
-	members, answers, longest := c.Members(), 0, c.Own
-	for member, theirs := range askRetention.Each(ctx, c.Probe, members, retentionPatience, struct{}{}) {
+func (k *Keeping) Retention(ctx context.Context) time.Duration {
+	members, answers, longest := k.Members(), 0, k.Own
+	for member, theirs := range askRetention.Each(ctx, k.Probe, members, retentionPatience, struct{}{}) {
 		if answers++; longest == 0 || theirs != 0 && theirs <= longest {
 			continue
 		}
-		if longest = theirs; !c.warned {
-			c.warned = true
-			c.Log.Warn("another member keeps call records for longer, and this one follows it; give each the same records.retention_days", "member", member.Name)
+		if longest = theirs; !k.warned {
+			k.warned = true
+			k.Log.Warn("another member keeps call records for longer, and this one follows it; give each the same records.retention_days", "member", member.Name)
 		}
 	}
 	if answers <= len(members)/2 {

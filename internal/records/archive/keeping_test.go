@@ -34,23 +34,23 @@ func TestAMemberDeletesNoRecordThatAnotherKeeps(t *testing.T) {
 	} {
 		var members []cluster.Member
 		secret, ip := keys.NewSecret(), nettest.Loopback24(t).Addr()
-		own := &archive.Consent{Own: 4, Members: func() []cluster.Member { return members }, Log: slog.New(slog.DiscardHandler)}
-		for _, consent := range []*archive.Consent{own, {Own: c.others[0]}, {Own: c.others[1]}} {
+		own := &archive.Keeping{Own: 4, Members: func() []cluster.Member { return members }, Log: slog.New(slog.DiscardHandler)}
+		for _, keeping := range []*archive.Keeping{own, {Own: c.others[0]}, {Own: c.others[1]}} {
 			ip = ip.Next()
 			member := cluster.Member{Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}}
-			if members = append(members, member); consent.Own == down {
+			if members = append(members, member); keeping.Own == down {
 				continue
 			}
 			config, err := secret.TLS("node", ip)
 			nettest.Must(t, err)
-			consent.Probe = probe.NewClient(&net.Dialer{}, config.Clone())
+			keeping.Probe = probe.NewClient(&net.Dialer{}, config.Clone())
 			listener, err := tls.Listen("tcp", member.Endpoint.For(ident.MemberProbe).String(), config)
 			nettest.Must(t, err)
 			mux := http.NewServeMux()
-			consent.Serve(mux)
+			keeping.Serve(mux)
 			server := &http.Server{Handler: mux}
 			go func() { _ = server.Serve(listener) }()
-			t.Cleanup(func() { consent.Probe.Close(); _ = server.Close() })
+			t.Cleanup(func() { keeping.Probe.Close(); _ = server.Close() })
 		}
 		storetest.Eventually(t, "the members have answered", func() bool {
 			began := time.Now()

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ type trimmer struct {
 
 func (t *trimmer) collectAndTrim(ctx context.Context) error {
 	db, now, err := t.collect(ctx)
+	if db != nil && errors.Is(err, errFull) {
+		return errors.Join(err, db.waiting.keepUp(ctx, db, now))
+	}
 	if err != nil {
 		return err
 	}

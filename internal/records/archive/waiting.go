@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"database/sql"
+	"errors"
 	"slices"
 	"sync"
 
@@ -43,6 +45,13 @@ func (w *waiting) forget() {
 	w.indexed, w.entries, w.byID = holding{}, nil, nil
 }
 
+// keepUp indexes records as they begin to wait. A query would run out of time if it had to do that for tens of thousands.
+func (w *waiting) keepUp(ctx context.Context, db *database, now local) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.update(ctx, db, now)
+}
+
 // selected is database.selected for the records that wait. The file must be read after it, since it may take some meanwhile.
 func (w *waiting) selected(ctx context.Context, db *database, now local, query records.Query) (found unfiled, _ error) {
 	w.mu.Lock()
@@ -68,7 +77,8 @@ func (w *waiting) selected(ctx context.Context, db *database, now local, query r
 }
 
 // update keeps what it has done if ctx ends, so that the next query gets further.
-func (w *waiting) update(ctx context.Context, db *database, now local) error {
+func (w *waiting) update(ctx context.Context, db *database, now local) (err error) {
+	defer db.noteDamage(&err)
 	held, err := db.holding()
 	if err != nil || held.Fork != now.Fork() {
 		return cmp.Or(err, errBehind)
@@ -83,8 +93,13 @@ func (w *waiting) update(ctx context.Context, db *database, now local) error {
 		}
 		return taken
 	})
+	lookup, err := db.reader.PrepareContext(ctx, selectByID)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lookup.Close() }()
 	for _, pending := range now.pending[len(now.upTo(max(held.Serial, w.indexed.Serial))):] {
-		if err := w.add(ctx, db, row{place{Serial: pending.Serial}, pending.Body}); err != nil {
+		if err := w.add(ctx, lookup, row{place{Serial: pending.Serial}, pending.Body}); err != nil {
 			return err
 		}
 		w.indexed.Serial = pending.Serial - 1 // The next may have the same serial.
@@ -95,19 +110,19 @@ func (w *waiting) update(ctx context.Context, db *database, now local) error {
 }
 
 // add treats an id that is taken as addRow will.
-func (w *waiting) add(ctx context.Context, db *database, r row) error {
+func (w *waiting) add(ctx context.Context, lookup *sql.Stmt, r row) error {
 	record, err := codec.Decode[records.Record](r.Body)
 	if err != nil {
 		return err
 	}
-	earlier, err := w.find(ctx, db, record.ID)
+	earlier, err := w.find(ctx, lookup, record.ID)
 	switch {
 	case err != nil:
 		return err
 	case earlier == nil:
 	case !earlier.StartedAt.Equal(record.StartedAt):
 		record.ID = secondID(&record)
-		return w.add(ctx, db, row{r.Place, codec.Encode(record)})
+		return w.add(ctx, lookup, row{r.Place, codec.Encode(record)})
 	case record.Supersedes(earlier):
 		w.entries = slices.DeleteFunc(w.entries, func(e *waitingRecord) bool { return e.at.id == record.ID })
 	default:
@@ -123,14 +138,15 @@ func (w *waiting) add(ctx context.Context, db *database, r row) error {
 }
 
 // find returns nil if no record has the id, here or in the file.
-func (w *waiting) find(ctx context.Context, db *database, id ident.CallID) (*records.Record, error) {
-	rows, err := db.selected(ctx, records.Query{ID: id}, false)
+func (w *waiting) find(ctx context.Context, lookup *sql.Stmt, id ident.CallID) (*records.Record, error) {
+	found := row{Place: place{ID: id}}
 	if e := w.byID[id]; e != nil {
-		rows = append(rows, e.row)
-	}
-	if err != nil || len(rows) == 0 {
+		found = e.row
+	} else if err := lookup.QueryRowContext(ctx, id).Scan(&found.Place.Serial, &found.Body); errors.Is(err, sql.ErrNoRows) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
-	record, err := rows[0].decode()
+	record, err := found.decode()
 	return &record, err
 }

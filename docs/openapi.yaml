@@ -124,7 +124,7 @@ components:
         from:
           type: string
         gaps:
-          description: The stretches that the file has as silence.
+          description: The stretches in which the file lacks speech.
           items:
             $ref: "#/components/schemas/ListedGap"
           type:

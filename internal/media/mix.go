@@ -43,7 +43,7 @@ type MixChannels uint8
 const (
 	Floor MixChannels = 1 << iota
 	Whisper
-	// Unrecorded is heard by nobody. It is added to Speaks, and keeps every frame with that speech out of recordings.
+	// Unrecorded is heard by nobody. It is added to Speaks, and keeps that speech out of recordings.
 	Unrecorded
 )
 

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"bytes"
 	"iter"
 	"strconv"
 	"time"
@@ -41,6 +42,26 @@ func PartName(file string, part int64) string {
 		return file
 	}
 	return file + "." + strconv.FormatInt(part, 10)
+}
+
+// LossMarks yields the chunks which say that one channel of a Track lacks some speech between two samples, whatever other sound it
+// has there. Each runs from one of that channel's bytes to another, and so has an odd length. All of it is Absent.
+func (c Chunk) LossMarks(channel int, from, until int64) iter.Seq[Chunk] {
+	const most = 10 * SampleRate // It divides a part.
+	return func(yield func(Chunk) bool) {
+		for from = max(0, from); from < until; {
+			mark, offset, length := c, Channels*from+int64(channel), min(until-from, most-from%most)
+			mark.File, mark.Offset = PartName(c.File, offset/PartBytes), offset%PartBytes
+			if mark.Audio, from = bytes.Repeat([]byte{Absent}, int(Channels*length-1)), from+length; !yield(mark) {
+				return
+			}
+		}
+	}
+}
+
+// MarksLoss reports whether the audio of a Track's chunk is that of one of the LossMarks.
+func MarksLoss(audio []byte) bool {
+	return len(audio)%Channels == 1 && bytes.Count(audio, []byte{Absent}) == len(audio)
 }
 
 // Parts takes a stretch of a Track, and yields what each part has of it.

@@ -28,7 +28,7 @@ const Both Sides = 3
 
 func (s Sides) String() string { return [...]string{"", "caller", "callee", "both"}[s&Both] }
 
-// Gap is a stretch that the file has as silence.
+// Gap is a stretch in which the file lacks speech.
 type Gap struct {
 	_               struct{} `cbor:",toarray"`
 	FromMS, UntilMS int64
@@ -106,6 +106,12 @@ func (a *Assembly) Join(id sounds.ID, chunks []sounds.Chunk) []byte {
 	part := &a.parts[id.Part]
 	for channel := range part.absent {
 		part.absent[channel] = absentIn(audio, channel, start/bytesPerMS)
+	}
+	for _, c := range chunks {
+		if channel := c.Offset % media.Channels; c.Fits() && c.Offset < int64(len(audio)) && media.MarksLoss(c.Audio) {
+			from, until := start+c.Offset, start+min(c.Offset+int64(len(c.Audio))+1, int64(len(audio)))
+			part.absent[channel] = append(part.absent[channel], Gap{FromMS: from / bytesPerMS, UntilMS: (until + bytesPerMS - media.Channels) / bytesPerMS, Reason: Lost, Sides: 1 << channel})
+		}
 	}
 	sounding := len(bytes.TrimRight(audio, string(rune(media.Absent))))
 	if id.Part == 0 {

@@ -132,7 +132,7 @@ type CallRecording struct {
 	At       time.Time    `json:"at" doc:"When the file begins."`
 	LengthMS int64        `json:"length_ms"`
 	LostMS   int64        `json:"lost_ms" doc:"The length of the gaps whose reason is lost."`
-	Gaps     []ListedGap  `json:"gaps" doc:"The stretches that the file has as silence."`
+	Gaps     []ListedGap  `json:"gaps" doc:"The stretches in which the file lacks speech."`
 }
 
 // ListedGap is a Gap in a CallRecording.

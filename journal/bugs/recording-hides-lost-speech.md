@@ -13,7 +13,7 @@ The second call had been transferred 1.4 s before the fault. It lacked 709 ms be
 
 **Reruns.** A copy with 90 calls and many more supervisors ran twice on five cores, and neither run had a gap that was not listed. The first shared its cores with other tests and failed: a lease lapsed, and a recording lacked a listed 2,074 ms. The second passed, with 528 ms at worst.
 
-**What remains.** In a room, a recording has what its party heard, and does not list what the mixer lacked of another party. If a call ends before a sender's packets return, nothing shows whether that spoke, and the time counts as silence.
+**What remains.** Rooms were [fixed later](centre-room-recording-lacks-voices.md). If a call ends before a sender's packets return, nothing shows whether that spoke, and the time counts as silence.
 
 **Test.** `TestSpeechThatNeverReachedAMixerIsListed` and `TestSpeechThatBeginsInAnOutageAfterComfortNoiseIsListed`.
 

@@ -19,7 +19,11 @@ type mix struct {
 	speakers []*seat
 	// shared has what the other seats hear, once for each codec and set of channels.
 	shared []*output
+	sifted output
 	out    Frame
+
+	now     int // Counts the frames since it began.
+	tallies tallies
 }
 
 type seat struct {
@@ -27,6 +31,11 @@ type seat struct {
 	speaks, hears media.MixChannels
 	play          media.Codec
 	keptAt        uint32
+	records       bool
+	tally         *tally
+	// Its frames tell of the lack until toldUntil. Like since, those are times of the mix.
+	lack             stretch
+	since, toldUntil int
 
 	voice   *voice // Nil until it has sent speech.
 	samples [frameSize]int16
@@ -37,23 +46,41 @@ type seat struct {
 func (x *mix) hear(from netip.AddrPort, f *Frame, frame uint32) {
 	s := x.byAnchor[from]
 	if s == nil {
-		s = &seat{anchor: from}
+		s = &seat{anchor: from, since: x.now, tally: x.tallies.of(from, x.now)}
 		x.byAnchor[from], x.seats = s, append(x.seats, s)
 		seats.Inc()
 	}
 	if f.Speaks != s.speaks { // What was said on one channel must not come out on another.
 		s.voice, s.level, s.samples = nil, 0, [frameSize]int16{}
 	}
-	if s.speaks, s.hears, s.play, s.keptAt = f.Speaks, f.Hears, f.Play, frame; len(f.Payload) > 0 && s.speaks != 0 {
+	s.speaks, s.hears, s.play, s.records, s.keptAt = f.Speaks, f.Hears, f.Play, f.Records, frame
+	if len(f.Payload) == 0 {
+		x.lacks(s, x.tallies.settle(s.tally, f, x.now))
+	} else if s.speaks != 0 {
 		if s.voice == nil {
 			s.voice = newVoice()
 		}
 		s.voice.add(f)
+		s.tally.spoke(x.now, s.voice.size)
 	}
 }
 
-func (x *mix) skip(frames uint32) {
-	if frames == 0 {
+// lacks tells those who hear a seat of a stretch in which its speech was lost.
+func (x *mix) lacks(speaker *seat, lost stretch) {
+	if lost.empty() {
+		return
+	}
+	for _, s := range x.seats {
+		if s != speaker && speaker.speaks&s.hears != 0 {
+			s.lack, s.toldUntil = s.lack.with(lost), x.now+lackRepeats
+			s.lack.from = max(s.lack.from, s.since, x.now-longestLack)
+		}
+	}
+}
+
+// advance goes on to the next frame, after so many that are left out.
+func (x *mix) advance(frames uint32) {
+	if x.now += int(frames) + 1; frames == 0 {
 		return
 	}
 	for _, s := range x.seats {
@@ -87,6 +114,9 @@ func (x *mix) play(where place, frame uint32, send Send) (load int) {
 		if load += seatLoad; s.voice != nil {
 			load += s.listen()
 			x.consider(s)
+			if cut := s.voice.takeCut() / frameSize; cut >= shortestLack {
+				x.lacks(s, stretch{x.now - cut, x.now})
+			}
 		}
 	}
 	for _, s := range x.seats {
@@ -95,12 +125,21 @@ func (x *mix) play(where place, frame uint32, send Send) (load int) {
 		}
 		out := x.outputOf(s)
 		if out.frame != frame || out.payload == nil {
-			samples, speaks := x.sum(s)
+			samples, speaks := x.sum(s, 0)
 			load += out.encode(samples, s.play)
 			out.frame, out.speaks = frame, speaks
 		}
-		if len(out.payload) > 0 {
-			x.out = Frame{ID: where.id, Speaks: out.speaks, Hears: s.hears, Codec: s.play, Timestamp: frame, Payload: out.payload}
+		if x.now >= s.toldUntil {
+			s.lack = stretch{}
+		}
+		x.out = Frame{ID: where.id, Speaks: out.speaks, Hears: s.hears, Codec: s.play, Timestamp: frame, Payload: out.payload}
+		if x.out.setLack(s.lack, x.now); len(out.payload) > 0 {
+			send(where.at, s.anchor, &x.out)
+		}
+		if s.records && out.speaks&media.Unrecorded != 0 {
+			samples, speaks := x.sum(s, media.Unrecorded)
+			load += seatLoad + x.sifted.encode(samples, media.PCMU)
+			x.out.Sifted, x.out.Speaks, x.out.Codec, x.out.Payload = true, speaks, media.PCMU, x.sifted.payload
 			send(where.at, s.anchor, &x.out)
 		}
 	}
@@ -148,11 +187,11 @@ func (x *mix) outputOf(s *seat) *output {
 	return x.shared[len(x.shared)-1]
 }
 
-// sum returns what a seat hears, and the channels of those who say it.
-func (x *mix) sum(listener *seat) (samples [frameSize]int16, speaks media.MixChannels) {
+// sum returns what a seat hears without those who speak on some channels, and the channels of those who say it.
+func (x *mix) sum(listener *seat, without media.MixChannels) (samples [frameSize]int16, speaks media.MixChannels) {
 	var total [frameSize]int32
 	for _, s := range x.speakers {
-		if s != listener && s.speaks&listener.hears != 0 {
+		if s != listener && s.speaks&listener.hears != 0 && s.speaks&without == 0 {
 			speaks |= s.speaks
 			for i, sample := range &s.samples {
 				total[i] += int32(sample)

@@ -88,7 +88,7 @@ func (m *Mixer) Load() int { return int(m.load.Load()) }
 // Tick makes the frame of that number. The sound of any that were left out is dropped.
 func (m *Mixer) Tick(frame uint32, send Send) {
 	for _, x := range m.mixes {
-		x.skip(frame - m.frame - 1)
+		x.advance(frame - m.frame - 1)
 	}
 	m.frame = frame
 	m.takeInbox()
@@ -122,7 +122,7 @@ func (m *Mixer) takeInbox() {
 		data = data[a.size:]
 		x := m.mixes[place{f.ID, a.at}]
 		if x == nil {
-			x = &mix{byAnchor: map[netip.AddrPort]*seat{}}
+			x = &mix{byAnchor: map[netip.AddrPort]*seat{}, tallies: tallies{}}
 			m.mixes[place{f.ID, a.at}] = x
 		}
 		x.hear(a.from, &f, m.frame)

@@ -28,10 +28,11 @@ type voice struct {
 	// credit is how much may still be decoded. It grows twice as fast as time passes, which bounds the cost of an end that floods.
 	credit int
 
-	// The newest packet, and its position.
+	// The newest packet, and its position and length.
 	codec           media.Codec
 	ssrc, timestamp uint32
-	at              int
+	at, size        int
+	cut             int // How much has been dropped to lessen the delay.
 
 	spare, frames int // The least time that a packet has had to spare, in so many frames.
 }
@@ -47,6 +48,7 @@ func (v *voice) add(f *Frame) {
 	switch {
 	case f.Codec != v.codec || f.SSRC != v.ssrc || ahead < -ringSize || at+maxSamples > v.played+ringSize:
 		at, ahead = v.played+margin, 1
+		v.cut = max(v.cut, v.at+v.size-at)
 	case ahead == 0:
 		return
 	case ahead > 0:
@@ -65,14 +67,20 @@ func (v *voice) add(f *Frame) {
 		v.ring[uint(at+i)%ringSize] = sample
 	}
 	if v.spare = min(v.spare, at-v.played); ahead > 0 {
-		v.codec, v.ssrc, v.timestamp, v.at = f.Codec, f.SSRC, f.Timestamp, at
+		v.codec, v.ssrc, v.timestamp, v.at, v.size = f.Codec, f.SSRC, f.Timestamp, at, len(samples)
 	}
+}
+
+func (v *voice) takeCut() (samples int) {
+	samples, v.cut = v.cut, 0
+	return samples
 }
 
 func (v *voice) read(samples *[frameSize]int16) {
 	if v.frames++; v.frames == reviewFrames {
 		if v.spare != math.MaxInt && v.spare > margin {
 			v.skip(v.spare - margin)
+			v.cut += v.spare - margin
 		}
 		v.spare, v.frames = math.MaxInt, 0
 	}

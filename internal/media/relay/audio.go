@@ -129,11 +129,17 @@ func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 		}
 	}
 	switch kind := packet.Classify(e.Data); {
-	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.prompting() || a.ringing.insists(w.now)):
+	case kind == packet.IsRTCP:
+	case kind == packet.Other, a.orders.deaf:
 		return false
-	case kind == packet.IsRTP && !a.order.admits(e.Data, w.now):
+	case a.prompting() || a.ringing.insists(w.now):
+		a.recordHeard(e.Data)
+		return false
+	case !a.order.admits(e.Data, w.now):
 		stale.Inc()
 		return false
+	default:
+		a.recordHeard(e.Data)
 	}
 	return a.prepare(e.Data, a.peerName, w)
 }
@@ -156,8 +162,6 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	}
 	if kind == packet.IsRTCP {
 		a.roundTrips.Sent(data, w.now)
-	} else if a.conversation != nil && !a.orders.fax && (peer != fromMusic || a.mayRecordMix()) {
-		a.recordHeard(data, peer == fromMusic)
 	}
 	if a.srtp != nil {
 		if origin := (stream.Origin{Peer: peer, ClockRate: a.orders.clockRate}); kind == packet.IsRTP {

@@ -32,10 +32,10 @@ func (a *anchor) deliverBesideMix(data []byte, w *worker) (ready, taken bool) {
 		return key != nil && a.prepare(key, fromMusic, w), true
 	case !mix.Converts() && (!a.mixedWithin(unmixedAfter, w.now) || a.spec.Codecs.IsKeypad(p.PayloadType())):
 		return false, false
-	case a.conversation != nil && a.mayHearWhispers():
-		a.conversation.Heard(p)
-	case a.conversation != nil:
+	case a.recordsMix():
 		a.conversation.Beside(p)
+	default:
+		a.recordHeard(p)
 	}
 	return false, true
 }

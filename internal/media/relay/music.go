@@ -121,6 +121,9 @@ func (a *anchor) play(frame int64, w *worker) bool {
 	ready := false
 	if !a.spec.Mute {
 		p := a.compose(prompt, prompting, frame, w)
+		if prompting && p != nil && a.conversation != nil {
+			a.conversation.Played(p)
+		}
 		ready = p != nil && a.prepare(p, fromMusic, w)
 	}
 	if ready && a.seat != nil {

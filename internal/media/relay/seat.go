@@ -29,14 +29,15 @@ type seat struct {
 
 	since           time.Duration // When it had its first frame.
 	sentAt, mixedAt time.Duration
+	keptAt          time.Duration // When it last sent its account.
 	voicedAt        time.Duration // When its mix last had anybody's audio.
 	allowance       allowance
 	// Frames are counted as the anchor's own sounds count them. Offset is added to the mixer's count.
 	tick, played int64
 	offset       uint32
 	press        press
-	// unrecorded says that the last frame had speech which no recording may have.
-	unrecorded bool
+	account      mixer.Account
+	lack         [2]uint32 // The last that was recorded.
 }
 
 func (s *seat) locate(mix *media.Mix, w *worker) netip.Addr {
@@ -52,7 +53,11 @@ func (a *anchor) followMix(spec *media.Spec) {
 	case !spec.Mix.Seated():
 		a.seat = nil
 	case a.seat == nil:
-		a.seat = &seat{}
+		party := string(spec.Call) // It stays the same at another anchor.
+		if spec.Peer.IsValid() {
+			party += a.at.String() // Both of the call's ends have a seat.
+		}
+		a.seat = &seat{account: mixer.NewAccount(party, !a.spec.Anchor.IsValid() && (!a.allocated || spec.Epoch > 1))}
 	default:
 		a.seat.routes = nil
 	}
@@ -61,9 +66,21 @@ func (a *anchor) followMix(spec *media.Spec) {
 // speak passes an RTP packet of the end's to its mixer.
 func (a *anchor) speak(p packet.RTP, w *worker) {
 	codec := a.spec.Codecs.Of(p.PayloadType())
-	if codec != media.NoCodec && a.spec.Mix.Speaks != 0 && !a.orders.holds && !a.prompting() && a.seat.allowance.take(w.now) {
+	audible := a.spec.Mix.Speaks != 0 && !a.orders.holds && (!a.prompting() || a.orders.peer.IsValid())
+	if a.seat.account.Follow(p, audible, codec != media.NoCodec) {
+		a.renderAccount(w)
+	}
+	if codec == media.NoCodec || !audible {
+		return
+	}
+	if a.seat.account.Spoke(); a.seat.allowance.take(w.now) {
 		a.tellMixer(mixer.Frame{Codec: codec, SSRC: p.SSRC(), Timestamp: p.Timestamp(), Payload: p.Payload()}, w)
 	}
+}
+
+func (a *anchor) renderAccount(w *worker) {
+	a.seat.keptAt = w.now
+	a.tellMixer(a.seat.account.Frame(), w)
 }
 
 func (a *anchor) tellMixer(f mixer.Frame, w *worker) {
@@ -74,6 +91,7 @@ func (a *anchor) tellMixer(f mixer.Frame, w *worker) {
 		return
 	}
 	f.ID, f.Speaks, f.Hears, f.Play, a.seat.sentAt = mix.ID, mix.Speaks, mix.Hears, a.spec.Codecs.Play, w.now
+	f.Records = mix.Hears != 0 && a.recordsMix()
 	w.voiceEntry = link.Entry{ // The port keeps the seats apart wherever their packets wait.
 		Kind: link.Voice, From: a.at, To: netip.AddrPortFrom(at, a.at.Port()), FromEpoch: cmp.Or(own.released, own.epoch), Data: f.AppendTo(w.voiceFrame[:0]),
 	}
@@ -86,8 +104,8 @@ func (a *anchor) keepSeat(frame int64, w *worker) (free bool) {
 	if s.since = cmp.Or(s.since, w.now); w.now-w.routes.made < eagerTime {
 		every = music.FrameTime / 2
 	}
-	if s.tick = frame; a.spec.Mix.Hears != 0 && w.now-s.sentAt >= every {
-		a.tellMixer(mixer.Frame{}, w)
+	if s.tick = frame; a.spec.Mix.Hears != 0 && w.now-s.sentAt >= every || a.spec.Mix.Speaks != 0 && w.now-s.keptAt >= mixer.KeepEvery {
+		a.renderAccount(w)
 	}
 	return frame > s.played
 }
@@ -97,24 +115,20 @@ func (a *anchor) mixedWithin(span, now time.Duration) bool {
 	return a.seat != nil && a.spec.Mix.Hears != 0 && a.seat.mixedAt != 0 && now-a.seat.mixedAt < span
 }
 
-// mayHearWhispers keeps the end's mix out of its recording, which a customer may be given. That has its peer's speech instead.
-func (a *anchor) mayHearWhispers() bool { return a.spec.Mix.Hears&media.Whisper != 0 }
-
-func (a *anchor) mayRecordMix() bool {
-	return !a.mayHearWhispers() && (a.seat == nil || !a.seat.unrecorded)
-}
-
 // deliverMixed is deliver for a mixer's frame. It must be of the end's present mix, mixer and channels.
 func (a *anchor) deliverMixed(e *link.Entry, w *worker) bool {
 	s, mix := a.seat, &a.spec.Mix
 	f, ok := mixer.Parse(e.Data)
 	switch {
-	case !ok || s == nil || f.ID != mix.ID || f.Hears&^mix.Hears != 0 || f.Codec != a.spec.Codecs.Play || e.From.Addr() != s.locate(mix, w):
+	case !ok || s == nil || f.ID != mix.ID || f.Hears&^mix.Hears != 0 || f.Codec != a.spec.Codecs.Play && !f.Sifted || e.From.Addr() != s.locate(mix, w):
 		return false
 	case w.leftBehind(e):
 		olderEpoch.Inc()
 		return false
 	case s.tick == 0 || a.player == nil:
+		return false
+	}
+	if a.recordMixed(&f, w); f.Sifted {
 		return false
 	}
 	if f.Speaks != 0 {
@@ -131,6 +145,6 @@ func (a *anchor) deliverMixed(e *link.Entry, w *worker) bool {
 	if frame <= s.played {
 		return false
 	}
-	s.played, s.unrecorded = frame, f.Speaks&media.Unrecorded != 0
+	s.played = frame
 	return a.prepare(a.carry(w.plain[:], frame, f.Payload), fromMusic, w)
 }

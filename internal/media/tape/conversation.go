@@ -2,6 +2,7 @@ package tape
 
 import (
 	"bytes"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	lateTurn         = int64(3 * conversationTurn / sampleTime)
 	// maxHush bounds the suppressed silence that is filled in afterwards, and so a chunk.
 	maxHush = 30 * media.SampleRate
+	// A loss of leastMarked is worth a mark.
+	leastMarked, packetLength = 5 * packetLength, int64(packetTime / sampleTime)
 	// A payload of up to wordless bytes is a key (RFC 4733), or a codec's mark for silence.
 	wordless, typeComfortNoise = 4, 13
 )
@@ -29,12 +32,15 @@ type Conversation struct {
 	zero     time.Time // Of offset 0.
 	stop     chan struct{}
 	channels [media.Channels]channel
+	prompts  prompts
 	warning  sync.Once
 	storing  sync.WaitGroup
 
 	mu      sync.Mutex
 	chunk   media.Chunk // What names its chunks.
 	waiting [media.Channels]backlog
+	played  backlog // Of prompts.
+	lacked  []span  // By a mixer.
 	mixed   mixed
 	keyed   [media.Channels]bool // The last packet was a key's.
 }
@@ -48,6 +54,7 @@ func (r *Recorder) Converse(spec *media.Spec, holder ident.Incarnation) *Convers
 	for i := range c.channels {
 		c.channels[i].marksHoles = true
 	}
+	c.prompts.marksHoles = true
 	r.group.Go(c.run)
 	return c
 }
@@ -69,7 +76,10 @@ func (c *Conversation) Said(p packet.RTP) { c.hear(c.track.Channel&1, p, false) 
 func (c *Conversation) Withheld(p packet.RTP) { c.hear(c.track.Channel&1, p, true) }
 
 // Heard takes a packet for the end.
-func (c *Conversation) Heard(p packet.RTP) { c.hear(c.track.Channel&1^1, p, false) }
+func (c *Conversation) Heard(p packet.RTP) { c.hear(c.far(), p, false) }
+
+// far is the channel of what the end is sent.
+func (c *Conversation) far() uint8 { return c.track.Channel&1 ^ 1 }
 
 func (c *Conversation) hear(channel uint8, p packet.RTP, muted bool) {
 	codecs := media.Codecs{Opus: c.track.Opus[channel]}
@@ -102,7 +112,11 @@ func (c *Conversation) run() {
 			more = false
 		}
 	}
-	end := media.Channels * max(int64(time.Since(c.zero)/sampleTime), c.channels[0].covered, c.channels[1].covered)
+	for i := range c.channels {
+		c.channels[i].cutOff()
+	}
+	c.storeLosses()
+	end := media.Channels * max(int64(time.Since(c.zero)/sampleTime), c.channels[0].covered, c.channels[1].covered, c.prompts.lasts.until)
 	mark := c.chunk
 	mark.File, mark.Offset = media.PartName(mark.File, end/media.PartBytes), end%media.PartBytes
 	c.storing.Wait()
@@ -118,14 +132,18 @@ func (c *Conversation) turn(goesOn bool) {
 		c.channels[i].keyed = c.keyed[i]
 		c.channels[i].unsure = goesOn && len(c.channels[i].packets) == 0 && (deaf || c.channels[i].unsure)
 	}
+	far, played := &c.channels[c.far()], c.played
+	far.lost, c.lacked, c.played = c.lacked, nil, nil
 	c.mu.Unlock()
 	now, whole := int64(time.Since(c.zero)/sampleTime), span{math.MaxInt64, 0}
 	c.recorder.decode(func() {
+		whole = whole.with(c.prompts.wind(played))
+		far.prompted = c.prompts.lasts
 		for i := range c.channels {
 			whole = c.channels[i].wind(now, whole)
 		}
 	})
-	if whole.from >= whole.until {
+	if c.storeLosses(); whole.from >= whole.until {
 		return
 	}
 	chunk := c.chunk
@@ -133,7 +151,21 @@ func (c *Conversation) turn(goesOn bool) {
 	for i := range c.channels {
 		c.channels[i].unload(chunk.Audio[i:], whole.from)
 	}
-	for part := range chunk.Parts() {
+	c.prompts.unload(chunk, int(c.far()))
+	c.store(chunk.Parts())
+}
+
+func (c *Conversation) storeLosses() {
+	for i := range c.channels {
+		for _, lost := range c.channels[i].lost {
+			c.store(c.chunk.LossMarks(i, lost.from, lost.until))
+		}
+		c.channels[i].lost = nil
+	}
+}
+
+func (c *Conversation) store(chunks iter.Seq[media.Chunk]) {
+	for part := range chunks {
 		c.storing.Add(1)
 		c.recorder.store(part, func(err error) {
 			defer c.storing.Done()
@@ -143,77 +175,4 @@ func (c *Conversation) turn(goesOn bool) {
 			}
 		})
 	}
-}
-
-type span struct{ from, until int64 }
-
-func (s span) with(other span) span {
-	if other.from >= other.until {
-		return s
-	}
-	return span{min(s.from, other.from), max(s.until, other.until)}
-}
-
-// channel is one direction of a Conversation. It tells the silence that a sender has suppressed from audio that was lost.
-type channel struct {
-	reel
-	packets  backlog
-	newest   heard
-	keyed    bool   // That is a key's, and so does not say that silence follows.
-	unsure   bool   // Nothing came either way for a turn since, so only its next packet will show whether speech was lost.
-	covered  int64  // Up to where the sender is accounted for.
-	presumed int64  // The last turn that took the sender for silent.
-	hushed   []span // The suppressed silence that is in no chunk yet.
-}
-
-// wind puts the packets on the reel, and widens a span to what the channel then has.
-func (c *channel) wind(now int64, whole span) span {
-	c.packets.backdate()
-	for _, p := range c.packets {
-		unbroken := p.ssrc == c.newest.ssrc && p.sequence == c.newest.sequence+1
-		placed := span{p.arrival, p.arrival}
-		if p.codec != media.NoCodec {
-			// A stream that is far behind its timestamps was not silent. As it catches up, it has no room for all its speech.
-			unbroken = unbroken && (!p.continues(c.last) || c.lastAt+p.aheadOf(c.last) >= p.arrival-slip)
-			c.add(p)
-			placed = span{c.lastAt, c.end()}
-		}
-		if unbroken {
-			c.hush(placed.from)
-		}
-		c.newest, c.covered = p, max(c.covered, placed.until)
-	}
-	// A turn that is late follows a freeze, in which the sender may have spoken.
-	if c.newest.codec == media.NoCodec && !c.keyed && c.covered > 0 && now-max(c.covered, c.presumed) < lateTurn {
-		if c.presumed = now; c.unsure {
-			c.hush(now - maxHush + lateTurn)
-		} else {
-			c.hush(now)
-		}
-	}
-	for _, hushed := range c.hushed {
-		whole = whole.with(hushed)
-	}
-	return whole.with(span{c.from, c.end()})
-}
-
-func (c *channel) hush(until int64) {
-	if until > c.covered {
-		c.hushed, c.covered = append(c.hushed, span{max(c.covered, until-maxHush), until}), until
-	}
-}
-
-// unload moves what the channel has to every other byte of a chunk that begins at the given sample.
-func (c *channel) unload(to []byte, from int64) {
-	for _, hushed := range c.hushed {
-		for at := hushed.from; at < hushed.until; at++ {
-			to[media.Channels*(at-from)] = media.Quiet
-		}
-	}
-	for i, code := range c.audio {
-		if code != media.Absent {
-			to[media.Channels*(int(c.from-from)+i)] = code
-		}
-	}
-	c.hushed, c.audio, c.from = c.hushed[:0], c.audio[:0], 0
 }

@@ -38,16 +38,23 @@ func converse(t *testing.T, caller func(frame int, from *sender, said func(packe
 
 // converseUnless loses some of the callee's frames.
 func converseUnless(t *testing.T, lost func(frame int) bool, caller func(frame int, from *sender, said func(packet.RTP))) (recording.Recording, []byte) {
-	draft, files := recording.Draft{Heading: recording.Heading{At: media.InstantOf(time.Now())}}, &store{}
-	recorder := NewRecorder(t.Context(), files, slog.New(slog.DiscardHandler))
-	c := recorder.Converse(&media.Spec{Track: media.Track{File: "f", From: draft.At}}, 1)
 	near, far := &sender{ssrc: 1, code: 0x20}, &sender{ssrc: 2, code: media.Absent}
-	for frame := range 250 {
-		time.Sleep(packetTime)
+	return recordFrames(t, func(frame int, c *Conversation) {
 		caller(frame, near, c.Said)
 		if p := far.next(frame, media.TypePCMU, frameSize); !lost(frame) {
 			c.Heard(p)
 		}
+	})
+}
+
+// recordFrames records what it is given at each frame of five seconds.
+func recordFrames(t *testing.T, each func(frame int, c *Conversation)) (recording.Recording, []byte) {
+	draft, files := recording.Draft{Heading: recording.Heading{At: media.InstantOf(time.Now())}}, &store{}
+	recorder := NewRecorder(t.Context(), files, slog.New(slog.DiscardHandler))
+	c := recorder.Converse(&media.Spec{Track: media.Track{File: "f", From: draft.At}}, 1)
+	for frame := range 250 {
+		time.Sleep(packetTime)
+		each(frame, c)
 	}
 	draft.Mark(time.Now(), recording.Stopped)
 	c.Stop()

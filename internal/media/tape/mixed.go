@@ -55,3 +55,16 @@ func (c *Conversation) Mixed(p packet.RTP) {
 		c.Heard(p)
 	}
 }
+
+// Lacked says that a mixer's frames lacked some party's speech, from so long ago until so long ago.
+func (c *Conversation) Lacked(from, until time.Duration) {
+	now := time.Since(c.zero)
+	next := span{int64((now - from) / sampleTime), int64((now - until) / sampleTime)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := len(c.lacked) - 1; last >= 0 && next.from <= c.lacked[last].until {
+		c.lacked[last] = c.lacked[last].with(next)
+	} else {
+		c.lacked = append(c.lacked, next)
+	}
+}

@@ -19,7 +19,10 @@ const (
 	// lateness is how much audio is kept back from a chunk, for packets that come out of order.
 	lateness = int64(60 * time.Millisecond / sampleTime)
 	// A packet whose samples average more than quietLine is taken for speech. That is about -42 dBFS.
-	quietLine = 250
+	// One below silentLine has not even soft speech.
+	quietLine, silentLine = 250, 80
+	// mostLead is how far a packet may lie ahead of its arrival.
+	mostLead = int64(40 * time.Millisecond / sampleTime)
 	// opusRatio is that of Opus's timestamps (RFC 7587 §4.1), and maxOpus the samples of its longest packet.
 	opusRatio, maxOpus = 48_000 / media.SampleRate, int(120 * time.Millisecond / sampleTime)
 )
@@ -58,6 +61,8 @@ type reel struct {
 	last   heard
 	lastAt int64 // The offset of the last packet.
 	opus   *opus.Decoder
+	// needed is the length of the last packet, or 0 if it was silent.
+	needed int64
 }
 
 func (r *reel) end() int64 { return r.from + int64(len(r.audio)) }
@@ -75,8 +80,29 @@ func (r *reel) add(p heard) {
 	if !follows || at > began+slip || at < began-slip {
 		at = max(began, min(r.end(), began+slip))
 	}
-	r.last, r.lastAt = p, at
+	if r.last, r.lastAt, r.needed = p, at, 0; r.marksHoles && louder(audio, silentLine) {
+		r.needed = int64(len(audio))
+	}
 	r.write(audio, at)
+}
+
+// catchUp comes before add, for a packet that follows the last. A stream whose first packet was held up lies ahead of its
+// time, where the next holder or the recording's end would cut it off. So its silence is shortened until it no longer does.
+func (r *reel) catchUp(p heard) {
+	ahead := p.aheadOf(r.last)
+	if lead := r.lastAt + ahead - p.arrival; p.continues(r.last) && lead > mostLead {
+		r.lastAt -= max(0, min(lead-mostLead, ahead-r.needed))
+	}
+}
+
+func louder(audio []byte, line int) bool {
+	loudness := 0
+	for _, code := range audio {
+		if loudness += int(g711.DecodeUlawFrame(code | 0x80)); loudness > line*len(audio) { // Without its sign.
+			return true
+		}
+	}
+	return false
 }
 
 // decode returns µ-law. It leaves out a packet that is not valid.
@@ -122,11 +148,7 @@ func (r *reel) write(audio []byte, at int64) {
 		}
 		return
 	}
-	loudness := 0
-	for _, code := range audio {
-		loudness += int(g711.DecodeUlawFrame(code | 0x80)) // Without its sign.
-	}
-	if loudness > quietLine*len(audio) {
+	if louder(audio, quietLine) {
 		r.spoke = max(r.spoke, until)
 	}
 }

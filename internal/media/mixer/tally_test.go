@@ -1,0 +1,97 @@
+package mixer
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+func TestAListenerIsToldOfLostSpeechAndNotOfSilence(t *testing.T) {
+	faults := []string{"none", "end", "link", "anchor", "fixed anchor", "anchor and mixer"}
+	for seed := range 600 {
+		random, fault := rand.New(rand.NewPCG(uint64(seed), 0)), faults[seed%len(faults)]
+		m := meeting{Mixer: New()}
+		listener, speaker := m.add(media.PCMU, 300), m.add(media.PCMU, 500)
+		account, from, sequence := NewAccount("a", false), speaker.anchor, uint16(random.Uint32())
+		render := func() {
+			f := account.Frame()
+			f.ID, f.Speaks = speaker.ID, media.Floor
+			m.Hear(from, here, f.AppendTo(nil))
+		}
+		begins := 100 + random.IntN(50)
+		ends, speaks := begins+10+random.IntN(100), true
+		var lost, told [400]bool
+		for frame := 1; frame < len(lost); frame++ {
+			if frame == ends && fault != "none" && fault != "end" && fault != "link" {
+				if account = NewAccount("a", true); fault == "fixed anchor" {
+					from = netip.AddrPortFrom(here, 9)
+				}
+			}
+			down, turns := fault != "none" && frame >= begins && frame < ends, frame > 1 && random.IntN(40) == 0
+			data := speaker.next(frameSize)
+			if speaks = speaks != turns; speaks {
+				sequence, lost[frame] = sequence+1, down
+			}
+			if speaks && (!down || fault == "link") {
+				if account.Follow(packet.NewRTP(nil, 0, turns, sequence, 0, 1), true, true) && !down {
+					render()
+				}
+				if account.Spoke(); !down {
+					m.Hear(from, here, data)
+				}
+			}
+			if frame%10 == 1 && (!down || fault == "end") {
+				render()
+			}
+			if fault == "anchor and mixer" && frame == begins {
+				m.Reset()
+			}
+			m.Hear(listener.anchor, here, listener.next(frameSize))
+			m.Tick(uint32(frame), func(_ netip.Addr, to netip.AddrPort, f *Frame) {
+				for at, until := f.Lack(); to == listener.anchor && at < until; at++ {
+					told[at] = true
+				}
+			})
+		}
+		untold := 0
+		for frame := range lost {
+			if lost[frame] && !told[frame] {
+				untold++
+			}
+			if told[frame] && fault == "none" {
+				t.Fatalf("seed %d: frame %d is said to lack speech", seed, frame)
+			}
+		}
+		if untold >= shortestLack && (fault != "end" || account.sequence == sequence) { // Only an end's next packet shows its loss.
+			t.Errorf("seed %d: a fault of the %s lost %d frames of which nobody was told", seed, fault, untold)
+		}
+	}
+}
+
+func TestAListenerIsToldOfSpeechThatIsDroppedToLessenTheDelay(t *testing.T) {
+	m := meeting{Mixer: New()}
+	listener, speaker := m.add(media.PCMU, 300), m.add(media.PCMU, 500)
+	m.talk(5)
+	for range 10 {
+		m.tick()
+	}
+	for range 10 {
+		m.Hear(speaker.anchor, here, speaker.next(frameSize))
+	}
+	var longest uint32
+	for range 3 * reviewFrames {
+		m.Hear(listener.anchor, here, listener.next(frameSize))
+		m.Hear(speaker.anchor, here, speaker.next(frameSize))
+		m.frame++
+		m.Tick(m.frame, func(_ netip.Addr, _ netip.AddrPort, f *Frame) {
+			from, until := f.Lack()
+			longest = max(longest, until-from)
+		})
+	}
+	if longest != 9 {
+		t.Errorf("it was told of %d frames", longest)
+	}
+}

@@ -1,0 +1,163 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/music"
+	"stayline/internal/media/spoken"
+	"stayline/internal/recording"
+	"stayline/internal/sounds"
+)
+
+// studio keeps the chunks of one Track.
+type studio struct {
+	media.Files
+	draft  recording.Draft
+	mu     sync.Mutex
+	chunks []sounds.Chunk
+}
+
+func newStudio(s *site) (*studio, *server) {
+	st := &studio{}
+	st.draft.At = media.InstantOf(time.Now())
+	return st, s.server(func(c *Config) { c.Files = st })
+}
+
+func (st *studio) Put(_ context.Context, chunk media.Chunk) error {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.chunks = append(st.chunks, sounds.ChunkOf(chunk))
+	return nil
+}
+
+func (st *studio) record(e *end) {
+	e.spec.Track = media.Track{File: "f", From: st.draft.At}
+	e.install()
+}
+
+func (st *studio) nowMS() int64 { return int64(media.InstantOf(time.Now()) - st.draft.At) }
+
+// heard returns the second channel so far, and its gaps.
+func (st *studio) heard() (audio []byte, gaps []recording.Gap) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	assembly := st.draft.Assemble(time.Now())
+	own := bytes.Repeat([]byte{media.Quiet, media.Absent}, int(assembly.Length().Milliseconds())*media.SampleRate/1000) // So that it has none.
+	for both := range slices.Chunk(assembly.Join(st.draft.ID, append(slices.Clone(st.chunks), sounds.Chunk{Audio: own})), media.Channels) {
+		audio = append(audio, both[1])
+	}
+	for _, note := range assembly.Close(time.Now(), false).Put {
+		if made, is := recording.Read(note); is {
+			gaps = made.Gaps
+		}
+	}
+	return audio, gaps
+}
+
+func (st *studio) voices() (all int) {
+	audio, _ := st.heard()
+	for _, code := range audio {
+		all |= voicesIn(code)
+	}
+	return all
+}
+
+// lists reports whether a gap covers an instant, and sound follows it.
+func (st *studio) lists(ms int64) bool {
+	audio, gaps := st.heard()
+	last := int64(len(bytes.TrimRight(audio, string(rune(media.Absent))))) * 1000 / media.SampleRate
+	return last > ms && slices.ContainsFunc(gaps, func(g recording.Gap) bool { return g.FromMS < ms && ms < g.UntilMS })
+}
+
+func TestSpeechIsRecordedWhileARingingToneEnds(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	st, x := newStudio(s)
+	caller, callee := s.call(x, x, func(a, _ *media.Spec) { a.Music.Tone = media.European })
+	caller.receive(patience)
+	a := x.anchors.Get(caller.spec.Anchor)
+	a.mu.Lock()
+	a.ringing.until += time.Hour // However slow the machine is.
+	a.mu.Unlock()
+	caller.spec.Music = media.Music{}
+	st.record(caller)
+	var said [][]byte
+	eventually(t, "the callee's speech in the recording", func() bool {
+		said = append(said, callee.speak()[12:])
+		time.Sleep(music.FrameTime)
+		audio, _ := st.heard()
+		return slices.ContainsFunc(said, func(payload []byte) bool { return bytes.Contains(audio, payload) })
+	})
+}
+
+func TestARoomIsRecordedWhileAPromptPlays(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	st, x := newStudio(s)
+	tb := &table{t: t}
+	listener, speaker := tb.seat(s, x, roomAt(x, "a")), tb.seat(s, x, roomAt(x, "a"))
+	listener.spec.Prompt = promptOf(1, media.Sounds(bytes.Repeat([]byte(spoken.Pause), 400)))
+	st.record(listener)
+	eventually(t, "the speech in the recording", func() bool {
+		speaker.speak()
+		time.Sleep(music.FrameTime)
+		return st.voices() != 0
+	})
+}
+
+func TestARoomIsRecordedWithoutAnUnrecordedParty(t *testing.T) {
+	t.Parallel()
+	s, tb := newSite(t), &table{t: t}
+	st, x := newStudio(s)
+	y := s.server()
+	secret := roomAt(y, "a")
+	secret.Speaks |= media.Unrecorded
+	first := tb.seat(s, x, roomAt(y, "a"))
+	tb.seat(s, y, secret)
+	tb.hears(0b10, 0b01)
+	st.record(first)
+	tb.seat(s, y, roomAt(y, "a"))
+	eventually(t, "the third party in the recording", func() bool {
+		tb.hears(0b110, 0b101, 0b011)
+		return st.voices() != 0
+	})
+	if st.voices() != 0b100 {
+		t.Errorf("the recording has the parties %b", st.voices())
+	}
+}
+
+func TestARoomsRecordingListsWhatItLacksOfAnotherParty(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"packets", "anchor", "mixer"} {
+		t.Run(lost, func(t *testing.T) {
+			t.Parallel()
+			s, tb := newSite(t), &table{t: t}
+			st, x := newStudio(s)
+			mixing, other := s.server(), s.server()
+			st.record(tb.seat(s, x, roomAt(mixing, "a")))
+			speaker := s.answered(other, func(spec *media.Spec) { spec.Call, spec.Mix = "other", roomAt(mixing, "a") })
+			tb.ends = append(tb.ends, speaker)
+			tb.hears(0b10, 0b01)
+			if mixing.gate.closed.Store(lost == "mixer"); lost == "anchor" {
+				other.Close()
+			}
+			time.Sleep(400 * time.Millisecond)
+			middle := st.nowMS()
+			time.Sleep(400 * time.Millisecond)
+			speaker.sequence += 40
+			if mixing.gate.closed.Store(false); lost == "anchor" {
+				s.takeOver(speaker, x)
+			}
+			eventually(t, "a listed gap", func() bool {
+				tb.hears(0b10, 0b01)
+				return st.lists(middle)
+			})
+		})
+	}
+}

@@ -125,7 +125,7 @@ func (p *scripted) world(s *step, l *leg.Leg) script.World {
 			Anchor:    l.Audio.Anchor.Addr(),
 			Admitted:  l.Audio.Anchor.IsValid() && !s.awaitsCount(l) && !(transfers{s}).inDoubt(s.Now),
 			Listening: l.State == leg.Up && !l.Unconfirmed() && l.Session.Remote.Known(),
-			Deaf:      l.Deaf(), Holding: l.Session.Holding, Spent: s.legsSoFar() > maxLegs-spareLegs,
+			Deaf:      l.Deaf(), Holding: l.Session.Holding, Spent: s.legsSoFar() > maxLegs-spareLegs, SpokeAt: l.SpokeAt(),
 		},
 	}
 }
@@ -160,6 +160,9 @@ func (s *step) settleScript() {
 	}
 	if effects.Report && s.View.Reachable(l.Audio.Anchor.Addr()) {
 		s.Reports = append(s.Reports, l.Audio.Anchor)
+	}
+	if effects.Ping {
+		s.On(l).Presence().Ping()
 	}
 	if s.out.Txn = cmp.Or(effects.Txn, s.out.Txn); effects.Question != nil {
 		p.put(s, effects.Question)

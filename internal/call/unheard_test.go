@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/media"
 )
 
 func TestAMessageThatCannotBePlayedStaysNew(t *testing.T) {
@@ -58,6 +59,29 @@ func TestAMessageThatFallsIntoAnOutageIsPlayedAgain(t *testing.T) {
 			w.await("the next prompt", func() bool { return len(w.said(a)) > before })
 			expect(w, "what follows an outage "+name, w.lastSaid(a), w.said(a)[before-1])
 			w.hasMessages("101", 1, 0)
+		})
+	}
+}
+
+func TestAMessageStaysNewIfItsListenerIsInACutThatNobodyHasNoticed(t *testing.T) {
+	for _, listener := range []string{"cut off", "back from a cut", "silent"} {
+		t.Run(listener, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.withMenus(withMailboxes)
+				w.leaveMessages(1)
+				phone := w.phone("101")
+				a := w.logIn(phone)
+				w.choose(a, "mailbox_menu", "1", "earlier-0")
+				if phone.Off, phone.silent = listener == "cut off", listener == "silent"; listener == "back from a cut" {
+					w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Heard: true, Packets: 50, Lost: 150}})
+				}
+				w.told(a, "message_menu")
+				if phone.Off = false; phone.silent {
+					w.hasMessages("101", 0, 1)
+				} else {
+					w.hasMessages("101", 1, 0)
+				}
+			})
 		})
 	}
 }

@@ -14,4 +14,4 @@
 
 **Cost.** The owner hears a long message again from its start.
 
-**What is left.** A server that is cut off from its phones learns that only afterwards. A message that ends before then still counts as heard.
+**What was left.** A message that ended before its server noticed a cut still counted as heard. That is [fixed](office-message-heard-in-unnoticed-cut.md) too.

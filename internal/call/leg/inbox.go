@@ -45,6 +45,7 @@ func (s Inbox) Take(e Received) bool {
 	if e.Flow == s.Path.Flow {
 		s.Path.Guessed = false
 	}
+	s.spokeAt = s.Now
 	s.Life.Spoke()
 	req, isRequest := e.Message.(*sipgo.Request)
 	if !isRequest {

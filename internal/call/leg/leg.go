@@ -86,6 +86,7 @@ type Leg struct {
 	savedSeq    uint32          // Seq, as of the last save that anything waited for.
 	leastStep   uint32          // The least by which the end's CSeq has risen.
 	probeAt     time.Time       // When the end is next asked whether it is there.
+	spokeAt     time.Time       // When its last message came.
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.

@@ -32,6 +32,7 @@ type entry struct {
 	checked bool
 	// unplayed is for Outcome.Unplayed.
 	unplayed bool
+	receipt  receipt
 	// unanswered says that the 200 to the last key's INFO may still wait for the save. A phone sends no further key until then.
 	unanswered bool
 }
@@ -54,7 +55,9 @@ func (s *Script) gather(w World, p Program, v *Verb) {
 	if s.Phase == playing && s.played() {
 		s.enter(waiting, txn.Earliest(s.Until, w.Now.Add(v.For)))
 	}
-	if txn.Due(s.Until, w.Now) && (v.Urgent || v.For == 0 && s.Entry.Keys == "" || s.checkAnchor(w)) {
+	if c, is := p.(Confirming); is && c.Confirms() && s.Phase == waiting {
+		s.confirm(w)
+	} else if txn.Due(s.Until, w.Now) && (v.Urgent || v.For == 0 && s.Entry.Keys == "" || s.checkAnchor(w)) {
 		s.timeOut(w, p, v)
 	}
 }
@@ -86,7 +89,10 @@ func (s *Script) Sent(at time.Time) {
 	if s.Entry.unanswered && s.Phase == waiting {
 		s.Until = txn.Latest(s.Until, at.Add(keyTime))
 	}
-	s.Entry.unanswered = false
+	if s.Entry.receipt.unsent {
+		s.Until = txn.Latest(s.Until, at.Add(receiptTime))
+	}
+	s.Entry.unanswered, s.Entry.receipt.unsent = false, false
 }
 
 // heldUntil counts an entry's pause from when its last key came up, if that was held for long.

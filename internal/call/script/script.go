@@ -76,6 +76,8 @@ type Line struct {
 	Holding bool
 	// Spent says that the call has rung nearly as many ends as one may.
 	Spent bool
+	// SpokeAt is when its last SIP message came.
+	SpokeAt time.Time
 }
 
 // Effects are what a script asks of its call.
@@ -84,6 +86,8 @@ type Effects struct {
 	Save bool
 	// Report asks the caller's anchor for one.
 	Report bool
+	// Ping has the caller sent a request, so that it answers.
+	Ping bool
 	// Txn goes with the save, and its result to Committed. The answer to Question goes to Replied, with the Serial.
 	Txn      *notes.Txn
 	Question *Question
@@ -383,7 +387,8 @@ func (s *Script) Report(r *media.Report, planned bool, now time.Time) {
 	}
 	s.Press(keys, ByAudio, now)
 	s.effects.Save = s.effects.Save || s.Keypad.Anchor != before
-	if r.Played != 0 && r.Played == s.Prompt.Number {
+	ends := r.Played != 0 && r.Played == s.Prompt.Number
+	if s.Entry.receipt.report(r, ends); ends {
 		s.Prompt, s.effects.Save, s.Entry.unplayed = media.Prompt{}, true, r.Unplayed
 	}
 	s.Entry.checked = s.Entry.checks > 0 && all
@@ -403,6 +408,9 @@ func (s *Script) Unheard(length time.Duration) {
 	once := s.Doing() == Gathers && s.Phase == playing && s.Verbs[0].For == 0 && !s.Verbs[0].Urgent
 	if length >= tolerated && (s.Doing() == Plays || once) {
 		s.enter(fresh, time.Time{})
+		s.Entry.receipt = receipt{excused: true}
+	} else if length >= tolerated {
+		s.Entry.receipt.cut = true
 	}
 }
 

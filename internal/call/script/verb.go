@@ -165,6 +165,8 @@ type Outcome struct {
 	Reply                // Of an Ask.
 	// Unplayed says that a Gather without a wait has ended, and that a file in its prompt could not be had.
 	Unplayed bool
+	// Unconfirmed says that the caller may have been cut off during a prompt which its program Confirms.
+	Unconfirmed bool
 }
 
 // Failed reports whether the verb could not be done. A Commit whose conditions were false has only its Result.

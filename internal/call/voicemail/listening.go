@@ -58,6 +58,9 @@ func (l *listening) next(w script.World, s *Session, last script.Outcome) []scri
 	if last.Unplayed {
 		return l.offer(spoken.Failure)
 	}
+	if last.Unconfirmed {
+		return l.offer("")
+	}
 	return l.pressed(w, s, last.Keys)
 }
 

@@ -84,6 +84,11 @@ func (s *Session) Complete(_ script.World, keys string) bool {
 	return s.Login == nil && s.Rekeying == nil || strings.HasSuffix(keys, "#")
 }
 
+// Confirms implements script.Confirming. A new message stays new unless its owner could hear it.
+func (s *Session) Confirms() bool {
+	return s.Listening != nil && s.Listening.Stage == hearing && s.Listening.Message.Folder == mailbox.New
+}
+
 func (s *Session) box(w script.World) mailbox.Box {
 	return mailbox.Of(w.Directory, w.Tenant, s.Extension)
 }

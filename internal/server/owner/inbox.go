@@ -34,7 +34,8 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 	case message.FlowFailed != nil:
 		o.tellMoves(c) // Or the end would seem to have been lost before the fault.
 		o.feed(c, call.FlowFailed{Flow: *message.FlowFailed, Untaken: message.Untaken})
-	case message.Hint != nil:
+	case message.Hint != nil: // Each older one would cost a save to find its agent taken, while later callers pass.
+		c.queue = slices.DeleteFunc(c.queue, func(event call.Event) bool { _, older := event.(call.Hinted); return older })
 		o.feed(c, call.Hinted{Hint: *message.Hint})
 	case message.HangUp:
 		o.feed(c, call.HangUp{})

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/call"
+	"stayline/internal/call/queue"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/health"
 	"stayline/internal/server/part/parttest"
@@ -76,4 +77,16 @@ func TestAHangUpIsUnsavedWhileItWaitsAndWhileItIsWritten(t *testing.T) {
 	expect("after its save", true, false)
 	delete(o.calls, c.id)
 	expect("elsewhere", false, false)
+}
+
+func TestACallerWhoWaitsForASaveGetsOnlyTheNewestHint(t *testing.T) {
+	env := parttest.Env(looptest.New(), parttest.View(1), 1, parttest.Dead)
+	o, c := New(Config{Env: env, Outages: health.NewOutages(env, nil)}), &hosted{id: "call", machine: claiming{}, busy: true}
+	o.calls[c.id] = c
+	for _, agent := range []string{"101", "102", "103"} {
+		o.Deliver(peer.ToOwner{Call: c.id, Hint: &queue.Hint{Agents: []queue.Agent{{Name: agent}}}})
+	}
+	if len(c.queue) != 1 || c.queue[0].(call.Hinted).Hint.Agents[0].Name != "103" {
+		t.Errorf("it is to get %v", c.queue)
+	}
 }

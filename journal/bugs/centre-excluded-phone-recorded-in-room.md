@@ -7,6 +7,6 @@
 **Cause.** Each party is a call of its own, which judges only its own end's settings and records the mix that this hears.
 
 **Fix.** Such a party's speech carries a mark, as does that of a paused one. The mixer passes the mark on with each frame that has the speech, and no anchor records such a frame. So no message between calls has to arrive in time.
-The price is that the other voices in those frames are left out too, and that the gap is listed as `lost`, since the recorded call does not know the reason. A second stream without that speech would keep them, at the cost of another packet for each recorded seat.
+At first the other voices in those frames were left out too. [A second stream](centre-room-recording-lacks-voices.md) without that speech now keeps them.
 
 **Test.** `TestARoomMarksTheSpeechThatMustNotBeRecorded` and `TestAFrameSaysThatItHasUnrecordedSpeech`. Only the script covers the anchor's part. The script is `test/repro/centre-excluded-phone-recorded-in-room`.

@@ -43,12 +43,19 @@ func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	return a.at, nil
 }
 
-// FreePercent returns how many of an address's anchors could still be allocated.
+// lastAnchors suffice for an emergency call that tries several hosts.
+const lastAnchors = 8
+
+// FreePercent returns how many of an address's anchors could still be allocated. The last few count as none, so that any reserve has them.
 func (r *Relay) FreePercent(ip netip.Addr) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	all := anchorsIn(r.config.Media)
-	free := 100 * max(0, all-r.busy[ip].count()) / all
+	left := all - r.busy[ip].count()
+	if left <= min(lastAnchors, all/3) {
+		return 0
+	}
+	free := 100 * left / all
 	if limited, is := r.engine.(interface{ FreePercent() int }); is {
 		return min(free, limited.FreePercent())
 	}

@@ -15,7 +15,11 @@ func TestEveryPortIsAllocatedOnceAndAFreedOneIsFound(t *testing.T) {
 			t.Fatalf("allocated %s after %d others", at, len(given))
 		}
 		given[at] = true
-		if free := x.FreePercent(x.ip); free > (200-len(given))/2 || len(given) > 150 && free != (200-len(given))/2 {
+		want := (200 - len(given)) / 2
+		if len(given) >= 192 { // An emergency call needs several, however small the range.
+			want = 0
+		}
+		if free := x.FreePercent(x.ip); free > want || len(given) > 150 && free != want {
 			t.Fatalf("%d%% are free beside %d anchors", free, len(given))
 		}
 	}

@@ -189,10 +189,15 @@ func (d *Description) Bound() Codecs {
 	if w := d.WebRTC; w != nil && w.Redundant != 0 {
 		bound = append(bound, Codec{Type: w.Redundant, Name: "red/48000/2"})
 	}
+	return append(bound, d.BoundForGood()...)
+}
+
+// BoundForGood returns those of Bound whose numbers no offer of ours can free.
+func (d *Description) BoundForGood() Codecs {
 	if w := d.WebRTC; w != nil && w.Tagged.Mid != "" {
-		bound = append(bound, Codec{Type: w.Tagged.Type, Name: "VP8/90000"})
+		return Codecs{{Type: w.Tagged.Type, Name: "VP8/90000"}}
 	}
-	return bound
+	return nil
 }
 
 // ClearOf gives a free number to each of the codecs whose own stands for another codec in bound.

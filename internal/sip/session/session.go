@@ -188,7 +188,7 @@ func (s *Session) Mismatches(wanted sdp.Codecs) bool {
 		return false
 	}
 	if s.Local.WebRTC != nil {
-		wanted = wanted.ForWebRTC()
+		wanted = wanted.ClearOf(s.Remote.BoundForGood()).ForWebRTC()
 	}
 	lacksKeypad := len(s.Local.Codecs.Keypad()) == 0 && slices.ContainsFunc(wanted.Keypad(), s.Named().Has)
 	return lacksKeypad || wanted.OtherFax(s.Local.Codecs) || !wanted.Understands(s.Local.Codecs.Shared(s.Remote.Codecs))
@@ -201,7 +201,7 @@ func (s *Session) Reoffer(at Site, wanted sdp.Codecs) sdp.Description {
 		codecs = inUse
 	}
 	if s.Mismatches(wanted) {
-		codecs = wanted
+		codecs = wanted.ClearOf(s.Remote.BoundForGood())
 		if shared := codecs.Shared(s.Wants()); shared != nil {
 			codecs = shared
 		}

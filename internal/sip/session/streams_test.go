@@ -40,11 +40,29 @@ func TestAudioGoesBackToItsOwnLineAfterAFax(t *testing.T) {
 	}
 }
 
-func TestVideoThatHasTheOnlyTransportIsInactiveAndNotDeclined(t *testing.T) {
-	const candidate = "a=candidate:1 1 udp 1 192.0.2.9 4000 typ host\n"
+const candidate = "a=candidate:1 1 udp 1 192.0.2.9 4000 typ host\n"
+
+// videoFirst returns Chromium's offer with max-bundle.
+func videoFirst() string {
 	common := "a=rtcp-mux\na=ice-ufrag:abcd\na=setup:actpass\na=fingerprint:sha-256 " + strings.Repeat("AB:", 31) + "AB\n"
-	offer := "a=group:BUNDLE 0 1\nm=video 4000 UDP/TLS/RTP/SAVPF 102 96\na=mid:0\na=rtpmap:102 H264/90000\na=rtpmap:96 VP8/90000\n" + common + candidate +
+	return "a=group:BUNDLE 0 1\nm=video 4000 UDP/TLS/RTP/SAVPF 102 96\na=mid:0\na=rtpmap:102 H264/90000\na=rtpmap:96 VP8/90000\n" + common + candidate +
 		"m=audio 9 UDP/TLS/RTP/SAVPF 0\na=mid:1\n" + common
+}
+
+func TestABrowserIsNotAskedForEverForTheNumberOfItsVideo(t *testing.T) {
+	s, at := answered(t, videoFirst())
+	wanted := sdp.Codecs{{Type: 96, Name: "opus/48000/2"}}
+	for range 2 {
+		s.Local = s.Reoffer(at, wanted)
+		s.Remote.Codecs = s.Local.Codecs
+	}
+	if s.Mismatches(wanted) || !s.Codecs().Has(sdp.Opus) {
+		t.Errorf("it has %v, and is asked again: %t", s.Codecs(), s.Mismatches(wanted))
+	}
+}
+
+func TestVideoThatHasTheOnlyTransportIsInactiveAndNotDeclined(t *testing.T) {
+	offer := videoFirst()
 	for lines, want := range map[string]string{
 		offer:             "BUNDLE 0 1, m=video 7000, 96 VP8, a=inactive, m=audio 7000",
 		offer + candidate: "BUNDLE 1, m=video 0, m=audio 7000",

@@ -33,6 +33,8 @@ type LinkHealth struct {
 	// share, and whether the store has lately been slow to take its writes.
 	Shaky     int  `cbor:"2,keyasint,omitempty"`
 	SlowStore bool `cbor:"3,keyasint,omitempty"`
+	// Roomy, beside a starved peer, says that it waits for no core and could carry twice its calls.
+	Roomy bool `cbor:"195,keyasint,omitzero" level:"3"`
 }
 
 // SetAside returns the write that fences servers for their links to a peer. It fails if the peer has been fenced

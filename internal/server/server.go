@@ -175,6 +175,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, Entry: s.entry, Vitals: cfg.Vitals, Patience: cfg.Move.Patience(), Reported: s.takeover.IsReported, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
+		HalfEmpty: func() bool { return 2*s.Calls() <= cfg.MaxCalls },
 	})
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
 		Env: env, Entry: s.entry, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,

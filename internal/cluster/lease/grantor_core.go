@@ -205,7 +205,7 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 			found.Lapsed = append(found.Lapsed, inc)
 		default:
 			if g.last.Asking && c.reached(now, g.askingSince.Add(c.slack)) {
-				found.Asking = append(found.Asking, inc)
+				found.noteAsker(inc, g.last.Hung)
 			}
 			if c.reached(now, max(g.suspectAt(c.witnessedFrom), c.awaitedUntil(g, wait).Add(-g.last.Lease/2))) {
 				found.Silent = append(found.Silent, inc)
@@ -333,9 +333,15 @@ func (g *grant) suspectAt(from clock.Boot) clock.Boot {
 	return max(g.until, g.excusedUntil, max(from, g.assumedLoans).Add(g.last.Lease)).Add(-g.last.Lease / 2)
 }
 
-func (f Findings) equal(other Findings) bool {
+func (f *Findings) noteAsker(inc ident.Incarnation, hung bool) {
+	if f.Asking = append(f.Asking, inc); hung {
+		f.Hung = append(f.Hung, inc)
+	}
+}
+
+func (f *Findings) equal(other Findings) bool {
 	return slices.Equal(f.Lapsed, other.Lapsed) && slices.Equal(f.Asking, other.Asking) && slices.Equal(f.Quiet, other.Quiet) &&
-		slices.Equal(f.Silent, other.Silent) && slices.Equal(f.Loans, other.Loans)
+		slices.Equal(f.Silent, other.Silent) && slices.Equal(f.Loans, other.Loans) && slices.Equal(f.Hung, other.Hung)
 }
 
 // longestOf is the most that the server is ever granted.

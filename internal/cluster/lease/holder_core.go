@@ -47,6 +47,7 @@ type HolderCore struct {
 	retryAt clock.Boot // When to renew out of turn, unless a majority has granted a newer renewal by then.
 
 	askedAt clock.Boot // Zero if never.
+	hungAt  clock.Boot // Likewise.
 
 	others  // holder_verdicts.go
 	lending // holder_loans.go
@@ -159,6 +160,9 @@ func (c *HolderCore) Tick(now clock.Boot) HolderEffects {
 // AskReplacement asks, for the next AskFor, that a server without trouble of its own fence this one.
 func (c *HolderCore) AskReplacement(now clock.Boot) { c.askedAt = now }
 
+// Hung is AskReplacement for a server of which a loop hangs.
+func (c *HolderCore) Hung(now clock.Boot) { c.askedAt, c.hungAt = now, now }
+
 // Surrender returns the messages that tell the grantors not to wait for the lease to run out. They may be
 // sent at any later time, by anyone, once the gate is closed for good.
 func (c *HolderCore) Surrender() []Addressed[Renewal] {
@@ -214,6 +218,7 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 	if c.view.Level >= level.Two {
 		r.Stalls = c.stalls.at(now)
 	}
+	r.Hung = c.view.Level >= level.Three && c.hungAt != 0 && now.Sub(c.hungAt) < AskFor
 	if !c.deafTo(now, g) {
 		r.GrantorRun = g.last.GrantorRun
 	}

@@ -26,13 +26,14 @@ type others struct {
 	suspectedAt map[ident.Incarnation]clock.Boot
 	reportedAt  map[ident.Incarnation]clock.Boot
 	askers      map[ident.NodeName]clock.Boot // When each node was last said to ask, within aloneFor.
+	hung        map[ident.NodeName]clock.Boot // The same for those whose loops hang.
 	quiet       map[ident.Incarnation]bool
 }
 
 func newOthers() others {
 	return others{
 		suspectedAt: map[ident.Incarnation]clock.Boot{}, reportedAt: map[ident.Incarnation]clock.Boot{},
-		askers: map[ident.NodeName]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
+		askers: map[ident.NodeName]clock.Boot{}, hung: map[ident.NodeName]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
 	}
 }
 
@@ -45,7 +46,7 @@ func (o *others) forget(view *cluster.View) {
 
 // judge turns a majority's findings into verdicts.
 func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
-	var quiet, silent, reported, asking []ident.Incarnation // One entry for each grantor that says so.
+	var quiet, silent, reported, asking, hung []ident.Incarnation // One entry for each grantor that says so.
 	for i := range c.grantors {
 		s := &c.grantors[i].last
 		if s.Version != c.view.Members.Version {
@@ -56,18 +57,11 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 			silent = append(silent, s.Findings.Silent...)
 			reported = append(reported, s.Findings.Lapsed...)
 			asking = append(asking, s.Findings.Asking...)
+			hung = append(hung, s.Findings.Hung...)
 		}
 	}
-	for _, inc := range asking {
-		if c.view.Live(inc) {
-			c.askers[c.view.Servers[inc].Name] = now
-		}
-	}
-	maps.DeleteFunc(c.askers, func(_ ident.NodeName, at clock.Boot) bool { return now.Sub(at) > aloneFor })
 	lapsed := c.agreed(reported)
-	if len(c.askers) == 1 && !c.askedWithin(now, sympathyFor) {
-		reported = append(reported, asking...)
-	}
+	reported = append(reported, c.heeded(now, asking, hung)...)
 	for _, inc := range c.agreed(silent) {
 		if last, said := c.suspectedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= suspectEvery) {
 			c.suspectedAt[inc] = now
@@ -88,6 +82,30 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 			effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Quiet, Incarnation: inc})
 		}
 	}
+}
+
+// heeded returns the requests to be replaced that count. Loops that hang on over a third of the servers, or two, have a
+// common cause, which would hang their heirs too.
+func (c *HolderCore) heeded(now clock.Boot, asking, hung []ident.Incarnation) []ident.Incarnation {
+	switch askers, hangs := c.recent(now, c.askers, asking), c.recent(now, c.hung, hung); {
+	case c.askedWithin(now, sympathyFor):
+	case askers == 1:
+		return asking
+	case hangs <= max(2, len(c.view.Servers)/3):
+		return hung
+	}
+	return nil
+}
+
+// recent notes the nodes of the incarnations, and returns how many have been noted within aloneFor.
+func (c *HolderCore) recent(now clock.Boot, noted map[ident.NodeName]clock.Boot, incarnations []ident.Incarnation) int {
+	for _, inc := range incarnations {
+		if c.view.Live(inc) {
+			noted[c.view.Servers[inc].Name] = now
+		}
+	}
+	maps.DeleteFunc(noted, func(_ ident.NodeName, at clock.Boot) bool { return now.Sub(at) > aloneFor })
+	return len(noted)
 }
 
 func (c *HolderCore) unheard(inc ident.Incarnation) (least time.Duration) {

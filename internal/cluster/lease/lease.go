@@ -68,6 +68,8 @@ type Renewal struct {
 	// StandingIn lists the servers of which it has an address on loan.
 	StandingIn []ident.Incarnation `cbor:"180,keyasint,omitzero" level:"2"`
 	Stalls     Stalls              `cbor:"181,keyasint,omitzero" level:"2"`
+	// Hung, with Asking, says that one of its loops hangs, which no congestion of the store explains.
+	Hung bool `cbor:"195,keyasint,omitzero" level:"3"`
 }
 
 // Status goes from a grantor to one holder: in answer to each renewal, and unasked when Findings change.
@@ -102,6 +104,8 @@ type Findings struct {
 	Silent []ident.Incarnation `cbor:"4,keyasint,omitempty"`
 	// Loans are sorted by their servers alone.
 	Loans []LoanID `cbor:"180,keyasint,omitzero" level:"2"`
+	// Hung are those of Asking that give that reason.
+	Hung []ident.Incarnation `cbor:"195,keyasint,omitzero" level:"3"`
 }
 
 // LoanID names the standby to which a grantor has lent an address.

@@ -32,6 +32,7 @@ type shared struct {
 	length atomic.Int64 // Of the lease that it asks for.
 	slack  atomic.Int64
 	asked  atomic.Bool
+	hung   atomic.Bool
 }
 
 // NewPage returns a page of zeros.
@@ -76,3 +77,6 @@ func (p *Page) Slack() time.Duration { return time.Duration(p.slack.Load()) }
 // AskReplacement asks that a healthy server fence this one. The request stands for lease.AskFor, so call it again
 // for as long as the trouble lasts. When every server asks, none is reported.
 func (p *Page) AskReplacement() { p.asked.Store(true) }
+
+// Hung is AskReplacement for a server of which a loop hangs.
+func (p *Page) Hung() { p.hung.Store(true) }

@@ -137,6 +137,9 @@ func (r *renewer) step(now clock.Boot) {
 	if r.page.asked.Swap(false) || r.failing {
 		r.holder.AskReplacement(now)
 	}
+	if r.page.hung.Swap(false) {
+		r.holder.Hung(now)
+	}
 	r.holder.Step()
 	r.page.rounds.Add(1)
 	if now.Sub(r.countedAt) >= tallyEvery && len(r.unsent) == 0 {

@@ -47,7 +47,7 @@ type badLink struct {
 // findCulprit is the one rule for bad links and starved servers: replace the server without which most of them are
 // gone. A fault that is common to many servers has no culprit, since moving calls would only overload the rest.
 // For loss and starvation that is over a third of them. Where nothing at all gets through, two may always go.
-// Only a split into two groups replaces more.
+// Only a split into two groups replaces more, and a starved minority for which the others have room.
 func findCulprit(view *cluster.View) verdict {
 	held, live, setAside := working(view), 0, 0
 	var links []badLink
@@ -74,11 +74,33 @@ func findCulprit(view *cluster.View) verdict {
 	if culprits := cover(view, held, links, min(room, max(1, live/3))); len(culprits) > 0 {
 		return culprits[0]
 	}
+	if haveRoom(view, links) {
+		if culprits := cover(view, held, links, (len(held)+setAside-1)/2-setAside); len(culprits) > 0 {
+			return culprits[0]
+		}
+	}
 	dead := slices.DeleteFunc(links, func(l badLink) bool { return l.Fault != cluster.NoAudio && l.Fault != cluster.NoSignalling })
 	if culprits := cover(view, held, dead, max(room, 1)); len(culprits) > 0 {
 		return culprits[0]
 	}
 	return verdict{}
+}
+
+// haveRoom reports whether starved servers explain all the bad links, and each other server that tells of one could take its calls.
+func haveRoom(view *cluster.View, links []badLink) (room bool) {
+	starved := map[ident.Incarnation]bool{}
+	for _, l := range links {
+		starved[l.Peer] = starved[l.Peer] || l.Fault == cluster.PeerStarved
+	}
+	for _, l := range links {
+		if starved[l.from] {
+			continue
+		}
+		if room = starved[l.Peer] && view.Servers[l.from].Health.Roomy; !room {
+			break
+		}
+	}
+	return room
 }
 
 // confirmed leaves out a loss that one server alone has seen, on one link. Both ends of a link measure the same round trips,

@@ -155,3 +155,19 @@ func TestNoSmallSiteIsReplacedWhoseAddressesCannotFollow(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarvedMinorityIsReplacedIfTheOthersHaveRoom(t *testing.T) {
+	for _, c := range []struct{ starved, full, replaced ident.Incarnation }{{3, 0, 3}, {3, 7, 0}, {4, 0, 0}} {
+		view, replaced := parttest.View(7), ident.Incarnation(0)
+		for good := c.starved + 1; good <= 7; good++ {
+			sees(good, cluster.PeerStarved, []ident.Incarnation{1, 2, 3, 4}[:c.starved]...)(view)
+			edited(good, func(s *cluster.Server) { s.Health.Roomy = good != c.full })(view)
+		}
+		for ; findCulprit(view).culprits != nil; replaced++ {
+			edited(findCulprit(view).culprits[0], func(s *cluster.Server) { s.Standing = cluster.Limping })(view)
+		}
+		if replaced != c.replaced {
+			t.Errorf("%+v: %d were replaced", c, replaced)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
@@ -55,6 +56,8 @@ type LinksConfig struct {
 	Entry     *Entry
 	Vitals    func() Vitals
 	SlowStore func() bool
+	// HalfEmpty reports whether the server runs at most half the calls that it may.
+	HalfEmpty func() bool
 	Raise     func(trouble.Kind, string)
 	// Patience is how long a stalled server is waited for. Its links look dead for as long.
 	Patience time.Duration
@@ -170,6 +173,8 @@ func (l *Links) assess(vitals Vitals) (health cluster.LinkHealth) {
 		}
 	}
 	health.SlowStore = l.SlowStore()
+	seesStarved := slices.ContainsFunc(health.Links, func(link cluster.BadLink) bool { return link.Fault == cluster.PeerStarved })
+	health.Roomy = seesStarved && l.View.Level >= level.Three && !vitals.Late && l.HalfEmpty()
 	return health
 }
 

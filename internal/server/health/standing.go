@@ -88,8 +88,8 @@ func (e *Entry) Publish() {
 	cut := len(silentPeers(was.Health)) > 1 && e.Now().Sub(e.linksAt) < e.Allow(settleTime, 4*part.WriteTrips) && slices.Equal(silentPeers(e.Links), silentPeers(was.Health))
 	// Every node reads each write, and in a common stall every server's findings change all the time. A fence waits for all the slack.
 	rested := e.Now().Sub(e.linksAt) >= e.Slack/2
-	if found, had := e.Links, was.Health; publishes && !cut && rested && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
-		self.Health, e.linksAt = found, e.Now()
+	if publishes && !cut && rested && e.addsTo(was.Health) {
+		self.Health, e.linksAt = e.Links, e.Now()
 	}
 	calm := e.Now().Sub(txn.Latest(e.Outages.leaseSince, e.TroubledAt))
 	if self.Standing = decide(e.View, was, e.Findings, e.Now(), calm, e.SteadyAfter); was.Standing == cluster.Unanswered {
@@ -101,6 +101,13 @@ func (e *Entry) Publish() {
 		}
 		e.Root.Write(cluster.Update(self))
 	}
+}
+
+// addsTo reports whether the links' findings are worth a write.
+func (e *Entry) addsTo(had cluster.LinkHealth) bool {
+	found := e.Links
+	return !slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore ||
+		found.Roomy != had.Roomy && (had.Roomy || e.Now().Sub(e.linksAt) >= limpingProof)
 }
 
 // decide is the one rule for a server's own standing. Calm is how long it has had its lease and no trouble.

@@ -24,7 +24,8 @@ type lane struct {
 	ip netip.Addr
 	// unanswered is that request, until a response shows that it has left.
 	unanswered []byte
-	ticket     uint64 // Of the Flush that has no answer yet, else 0.
+	ticket     uint64            // Of the Flush that has no answer yet, else 0.
+	asked      ident.Incarnation // For that.
 	waiting    []func()
 	timeout    loop.Timer
 }
@@ -101,9 +102,20 @@ func (o *Owner) afterFlush(c *hosted, l *lane, then func()) {
 		return
 	}
 	o.tickets++
-	l.ticket = o.tickets
+	l.ticket, l.asked = o.tickets, o.View.Addresses[l.ip].Holder
 	l.timeout.Start(o.Loop, flushTime, func() { o.flushed(c, l) })
 	o.Orders.Submit(o.order(c, l.ip, peer.ToHolder{Flush: true, Ticket: l.ticket}))
+}
+
+func (o *Owner) awaitsTheLost(l *lane) bool { return l.waits() && !o.View.Live(l.asked) }
+
+// stopAwaitingTheLost ends the waits for holders that will send nothing more.
+func (o *Owner) stopAwaitingTheLost(c *hosted) {
+	for _, l := range c.lanes {
+		if o.awaitsTheLost(l) {
+			l.timeout.Start(o.Loop, 0, func() { o.flushed(c, l) })
+		}
+	}
 }
 
 func (o *Owner) flushed(c *hosted, l *lane) {

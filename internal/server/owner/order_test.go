@@ -142,3 +142,17 @@ func TestAnswerWithADescriptionWaitsForTheHolderOfAnOlderInvite(t *testing.T) {
 		t.Errorf("in the end, %q are sent", h.sent)
 	}
 }
+
+func TestRequestStopsWaitingForAHolderThatIsFenced(t *testing.T) {
+	h := newTwoHolders()
+	h.request("older", 1, first)
+	h.request("newer", 1, second)
+	before, after := h.View, parttest.View(3)
+	after.Servers[2] = cluster.Server{Incarnation: 2, Fenced: true}
+	after.Addresses = map[netip.Addr]cluster.Address{first: {IP: first, Holder: 3, Epoch: 1}, second: before.Addresses[second]}
+	h.SetView(after)
+	h.Repair(before)
+	if h.clock.Advance(time.Millisecond); fmt.Sprint(h.sent) != "[older newer]" {
+		t.Errorf("%v are sent", h.sent)
+	}
+}

@@ -56,7 +56,7 @@ func (o *Owner) Repair(before *cluster.View) {
 	var calls []*hosted
 	for _, c := range o.calls {
 		c.watchUnsaved(gone, before)
-		if slices.ContainsFunc(moved, c.usesAddress) || slices.ContainsFunc(c.allocations, o.askedTheLost) {
+		if slices.ContainsFunc(moved, c.usesAddress) || slices.ContainsFunc(c.allocations, o.askedTheLost) || slices.ContainsFunc(c.lanes, o.awaitsTheLost) {
 			calls = append(calls, c)
 		}
 	}
@@ -65,6 +65,7 @@ func (o *Owner) Repair(before *cluster.View) {
 		o.reinstall(c, func(a *anchor) bool { return a.addressEpoch != o.View.Addresses[a.spec.Anchor.Addr()].Epoch })
 	}
 	for _, c := range calls {
+		o.stopAwaitingTheLost(c)
 		o.noteMoves(c)
 		for _, asked := range c.allocations {
 			if o.askedTheLost(asked) {

@@ -31,6 +31,7 @@ import (
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records/archive"
+	"stayline/internal/server/health"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/push"
 	"stayline/internal/sip/shaken"
@@ -63,7 +64,8 @@ type node struct {
 	shaken       *shaken.Service // Nil unless the node is a server.
 	pushes       push.Sender
 
-	joined bool // It has had an incarnation.
+	joined    bool             // It has had an incarnation.
+	landmarks health.Landmarks // On the loop of each incarnation in turn.
 
 	// mu orders the views that the running incarnation is given.
 	mu        sync.Mutex

@@ -12,11 +12,12 @@ const (
 	// is steady again after againSteady.
 	firstSteady = 10 * time.Second
 	againSteady = 2 * time.Second
-	// Only a server that holds addresses can test its way to the phones. If that is still cut, the test silences
-	// their calls for 3 s, so it waits until a short cut is surely over.
+	// Unless its phones answer pings, only a server that holds addresses can test its way to them. If that is still cut, the
+	// test silences their calls for 3 s, so it waits until a short cut is surely over.
 	cutOffSteady = 20 * time.Second
-	lastSteady   = 5 * time.Minute
-	forgiveAfter = 10 * time.Minute
+	// Links are measured all through the wait, so it need not be as long as one that may end in such a test.
+	lastSteady, lastCutOffSteady = 3 * time.Minute, 5 * time.Minute
+	forgiveAfter                 = 10 * time.Minute
 )
 
 // probation says how long a fenced server's next incarnation waits for work. Each incarnation that is fenced within
@@ -31,12 +32,12 @@ func (p *probation) next(ran time.Duration, last cluster.Server) time.Duration {
 	if last.Standing == cluster.Parted && ran < p.last && p.last >= health.PartedProof {
 		return p.last // The same cut has kept it from a lease.
 	}
-	least := againSteady
+	least, most := againSteady, lastSteady
 	if last.Standing == cluster.Parted {
 		least = health.PartedProof
 	} else if last.Ends.Silent() {
-		least = cutOffSteady
+		least, most = cutOffSteady, lastCutOffSteady
 	}
-	p.last = min(max(4*p.last, least), lastSteady)
+	p.last = min(max(4*p.last, least), most)
 	return p.last
 }

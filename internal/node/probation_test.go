@@ -30,7 +30,7 @@ func TestAServerThatWasCutOffFromItsPhonesWaitsLongerForWork(t *testing.T) {
 
 func TestOneCutBetweenSitesCountsOnce(t *testing.T) {
 	var waits probation
-	for i, fence := range []struct{ ran, want time.Duration }{{time.Hour, time.Minute}, {4 * time.Second, time.Minute}, {2 * time.Minute, 4 * time.Minute}} {
+	for i, fence := range []struct{ ran, want time.Duration }{{time.Hour, time.Minute}, {4 * time.Second, time.Minute}, {2 * time.Minute, 3 * time.Minute}} {
 		if got := waits.next(fence.ran, cluster.Server{Standing: cluster.Parted}); got != fence.want {
 			t.Errorf("after fence %d it waits %v, want %v", i, got, fence.want)
 		}

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/bgp"
 	"stayline/internal/cluster/gate"
+	"stayline/internal/cluster/lease"
 )
 
 const (
@@ -65,9 +66,22 @@ func (n *node) serve(ctx context.Context) error {
 		}
 		steadyAfter = waits.next(time.Since(began), n.latest())
 		n.log.Warn("fenced; rejoining as a new incarnation", "incarnation", ended.self.Incarnation, "steady_after", steadyAfter)
-		clock.Pause(ctx, rejoinPause)
+		n.awaitGrantors(ctx)
 	}
 	return nil
+}
+
+// awaitGrantors takes at least rejoinPause. An incarnation that too few of them hear would only be fenced again.
+func (n *node) awaitGrantors(ctx context.Context) {
+	for tries := 1; ctx.Err() == nil; tries++ {
+		reached, err := lease.MajorityAnswers(ctx, n.cfg.Endpoint, n.secret, n.view.Load().Members, rejoinPause)
+		if reached || err != nil { // The holder will report the same error.
+			return
+		}
+		if tries == int(time.Second/rejoinPause) {
+			n.log.Warn("too few members answer at their port for leases; rejoining once a majority does")
+		}
+	}
 }
 
 // catchUp loads the latest provisioning. A change waits only for live servers, so it may have been confirmed

@@ -42,6 +42,9 @@ type Config struct {
 	SteadyAfter time.Duration
 	// WasCutOff says that the node's last incarnation was replaced for being cut off from its phones.
 	WasCutOff bool
+	// Landmarks and Ping are for health.ReachConfig.
+	Landmarks *health.Landmarks
+	Ping      func(host netip.Addr, answered func())
 	// Secret seals the SRTP keys of stored calls.
 	Secret  keys.Secret
 	CallKey []byte

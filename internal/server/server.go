@@ -160,6 +160,7 @@ func (s *Server) wire(cfg Config) {
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
 		Entry: s.entry, WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven, OnProbe: s.serving.NoteProbe, OnAnswer: s.serving.NoteAnswer,
+		Landmarks: cfg.Landmarks, Ping: cfg.Ping,
 		TrunkHost: func(name string) string {
 			trunk, _ := cfg.Directory().Trunk(name)
 			return trunk.Host

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/base/clock"
@@ -11,6 +12,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/server/health"
 	"stayline/internal/store"
 )
 
@@ -40,9 +42,18 @@ type node struct {
 	alarm   alarm
 	current *incarnation // The last that it started.
 
+	landmarks health.Landmarks
+	pings     bool // Ends answer its pings. Only stories set it.
+
 	deaf, mute     int           // The number of partitions in force, each way.
 	deafAt, muteAt time.Duration // Since when there has been one.
 	lagUntil       time.Duration // Until when the network holds what it has sent to other servers.
+}
+
+func (n *node) ping(_ netip.Addr, answered func()) {
+	if f := n.world.faults; n.pings && !slices.Contains(f.unheard, n) && !slices.Contains(f.unhearing, n) {
+		answered()
+	}
 }
 
 // found makes the nodes, with one more grantor than there are members, and starts them.

@@ -40,6 +40,7 @@ func TestAFewOfAHundredServersPublishThatOneIsStarved(t *testing.T) {
 		vitals, reporters := Vitals{Vitals: media.Vitals{Links: map[ident.Incarnation]media.LinkQuality{starved: {PeerStarved: true}}}}, 0
 		for inc := range view.Servers {
 			links := NewLinks(LinksConfig{Env: parttest.Env(looptest.New(), view, inc, parttest.Dead), SlowStore: func() bool { return false }})
+			links.HalfEmpty = func() bool { return true }
 			if inc != starved {
 				reporters += len(links.assess(vitals).Links)
 			}

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -53,6 +54,9 @@ type ReachConfig struct {
 	TrunkHost func(trunk string) string
 	// WasCutOff says that the node's last incarnation was replaced for being cut off.
 	WasCutOff bool
+	// Landmarks are the node's. Ping calls answered, on any goroutine, if a host answers the machine's own address. Both may be nil.
+	Landmarks *Landmarks
+	Ping      func(host netip.Addr, answered func())
 	// Drawn reports whether the network has been told to deliver a held address here.
 	Drawn func(ip netip.Addr) bool
 	// Bridging reports whether any call's audio depends on this server.
@@ -117,6 +121,7 @@ type connectedCall struct {
 
 // NewReach returns a Reach that asks nobody until Probe.
 func NewReach(cfg ReachConfig) *Reach {
+	cfg.Landmarks = cmp.Or(cfg.Landmarks, new(Landmarks))
 	return &Reach{ReachConfig: cfg, travelling: map[netip.Addr]time.Time{}, sampledAt: map[bool]time.Time{}, ways: ways{of: map[netip.Addr]*way{}}}
 }
 
@@ -178,6 +183,7 @@ func (r *Reach) Probe() {
 		return
 	}
 	r.planRetry()
+	r.seekLandmarks()
 	answering := len(r.answering(manyHosts))
 	if answering == manyHosts && !r.survey.running {
 		r.surveyRound()

@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ func (r *Reach) find(ends cluster.Ends) {
 		trouble.Node.Raise(CutOff, "the phones and carriers that it probes have stopped answering, so it has asked to be replaced")
 	}
 	if ends != r.Entry.Ends {
+		r.Landmarks.await(r.Now(), func(netip.Addr) bool { return ends.Silent() })
 		r.Log.Warn("whether the server reaches its ends has changed", "cut_off", ends.Silent())
 		r.Entry.Ends = ends
 		r.Entry.Publish()

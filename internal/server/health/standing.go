@@ -32,8 +32,9 @@ type Findings struct {
 	ProbesWork bool
 	Tries      uint8
 	RetryAt    time.Time
-	// Reaches is Reach's too.
-	Reaches []string
+	// Reaches is Reach's too, and so is StillCutOff, which says that it awaits Landmarks.
+	Reaches     []string
+	StillCutOff bool
 	// FaultSince is zero while Serving finds no fault. For Rest after it has given an address up, the server wants none.
 	FaultSince, GaveUpAt time.Time
 	Rest                 time.Duration
@@ -125,7 +126,7 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 	relieves := slices.ContainsFunc(self.Health.Links, func(l cluster.BadLink) bool { return view.Live(l.Peer) && view.DrainsRound(l.Peer, self.Incarnation) })
 	faulty, rested := !f.FaultSince.IsZero(), now.Sub(f.GaveUpAt)
 	switch was := self.Standing; {
-	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt)) && another(doesBetter),
+	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt) || f.StillCutOff) && another(doesBetter),
 		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && (another(cluster.Server.Sound) || view.BeyondCut(self)) && !holdsAny(view, self.Incarnation),
 		was == cluster.Parted && relieves,
 		was == cluster.Limping && calm < max(steadyAfter, limpingProof) && another(limpsLess),
@@ -134,7 +135,7 @@ func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, 
 	case faulty && now.Sub(f.FaultSince) >= unfitAfter, rested < f.Rest/4 && another(cluster.Server.Stays):
 		return cluster.Unfit
 	// A parted server that is needed early is steady, or it would hand its addresses back to servers that have only just returned.
-	case was == cluster.Steady, was == cluster.Parted, !faulty && rested >= f.Rest && len(f.LostTrunks) == 0 && calm >= steadyAfter:
+	case was == cluster.Steady, was == cluster.Parted, !faulty && rested >= f.Rest && len(f.LostTrunks) == 0 && !f.StillCutOff && calm >= steadyAfter:
 		return cluster.Steady
 	}
 	return cluster.OnProbation

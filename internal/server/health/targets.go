@@ -163,6 +163,7 @@ func (r *Reach) Answered(response *sipgo.Response) bool {
 			r.answeredLate = t.roundTrip > t.quickest+quietRounds*surveyEvery
 		}
 		r.OnAnswer(t.flow)
+		r.tryLandmark(t.flow.Remote.Addr())
 		r.touched()
 	}
 	return i >= 0 || r.answeredOpinion(response)

@@ -116,6 +116,10 @@ func (r *Reach) probeWay(w *way) {
 		r.ways.sampledAt = time.Time{}
 	case w.rounds == lostRounds && len(w.silent) == 1: // One phone shows nothing.
 		w.forgetSilent()
+	case w.rounds == lostRounds:
+		r.Landmarks.await(r.Now(), func(host netip.Addr) bool {
+			return slices.ContainsFunc(w.phones, func(phone sip.Flow) bool { return phone.Remote.Addr() == host })
+		})
 	}
 	r.askOnWay(witness)
 }

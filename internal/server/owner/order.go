@@ -8,6 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"

@@ -32,7 +32,8 @@ func Echo(host netip.Addr, patience time.Duration) (from netip.Addr, err error) 
 	if err == nil {
 		_, err = conn.Write(packet)
 	}
-	for buffer, n := make([]byte, 256), 0; err == nil; {
+	for buffer := make([]byte, 256); err == nil; {
+		var n int
 		if n, _, err = conn.ReadFromIP(buffer); err == nil && buffer[0] == reply && bytes.HasSuffix(buffer[:n], token) {
 			return netip.ParseAddr(conn.LocalAddr().String())
 		}

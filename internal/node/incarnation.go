@@ -139,7 +139,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry c
 	var watchers sync.WaitGroup
 	watchers.Go(func() { followSegments(in.ctx, entry.Segments, n.segments, in.setSegments) })
 	closers = append(closers, watchers.Wait)
-	if err := runWatched(in.ctx, in.node.page.AskReplacement, in.log, in.loop, in.registrarLoop, in.lampLoop); err != nil {
+	if err := runWatched(in.ctx, in.node.page.Hung, in.log, in.loop, in.registrarLoop, in.lampLoop); err != nil {
 		closers = []func(){in.mover.Close} // The loop may hold the other parts' locks, and they end with the process.
 		return nil, err
 	}
@@ -232,7 +232,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)
 		},
 		Move: cfg.Addresses.Move(), Network: in.network(),
-		Received: in.received.Load,
+		Received: in.received.Load, Landmarks: &in.node.landmarks, Ping: in.node.ping,
 		SamplePhones: func(n int, done func([]sip.Flow)) {
 			in.registrarLoop.Post(func() { done(in.registrar.Sample(n)) })
 		},

@@ -1,21 +1,18 @@
-# The limits on replacements ignore the room that other servers have
+# The limits on replacements ignored the room that other servers had
 
-**Open.**
+**Fixed.**
 
 **Who found it.** A model that read the journal, and had written none of it.
 
-**How it shows.** If three of seven servers are starved, none is replaced. A second server whose call loop hangs waits for 30 s after the first.
-Lossy links between two groups are no such case: two of five servers that lost packets to all the others were replaced together.
+**How it showed.** If three of seven servers were starved, none was replaced. A second server whose call loop hung waited for 30 s after the first.
 
-**Cause.** The view has no server's load, and a request to be replaced does not say whether a loop hangs or the store is slow.
+**Cause.** The view had no server's load, and a request to be replaced did not say whether a loop hung or the store was slow.
 
-**What was tried.**
+**Fix.** A renewal says that a loop hangs, and the grantors pass that on. Such a server is fenced whoever else asks, for up to a third of the servers, or two, in 30 s. More than that have a common cause, and a hung server still relays its audio.
+A server that reports a starved one also says whether it has room. If all that report do, just under half of the servers may be set aside, one at a time.
 
-- Forgetting a server's request once it is fenced. The second server was then replaced, and the tests of askers and of a stalled store passed. It was not adopted, since servers that ask in turn because the store is congested look the same, and would all be fenced one by one.
-  The request needs a reason, which every grantor must pass on.
-- Letting just under half of the servers be set aside. That alone changed nothing, since starvation has its own limit of a third. Beyond that limit a stall counts as common, which is what keeps a crowded host from false takeovers.
+**What failed.** Forgetting a request once its server was fenced would have fenced, one by one, servers that ask in turn because the store is congested. Raising the limit with no word of room would have brought false takeovers on a crowded host.
 
-**Tests.**
+**Test.** `TestASecondServerThatHangsIsReplacedTooButNotAThird`, `TestAServerThatHangsIsReplacedWhileTheStoreIsCongested` and `TestAStarvedMinorityIsReplacedIfTheOthersHaveRoom`.
 
-    go test -tags open ./internal/cluster/lease -run TestASecondServerThatHangsIsReplacedToo
-    go test -tags open ./internal/server/health -run TestThreeOfSevenServersThatAreStarvedAreReplaced
+**Cost.** Three new fields, from level 3.

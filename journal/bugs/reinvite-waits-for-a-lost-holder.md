@@ -1,0 +1,14 @@
+# After a broken drain, a re-INVITE waited 1 s for the dead server
+
+**Fixed.**
+
+**Who found it.** The audit (A59), with fixed addresses. Seeds 224 and 229 still showed it, as silences of 1,057 and 1,116 ms.
+
+**How it showed.** A server was killed as it began to drain. A second later, an end got three copies of its re-INVITE at once.
+
+**Cause.** A request that takes a new way waits until the holder of the old one has said that it has sent everything, or for 1 s. Nothing ended that wait when the holder was fenced.
+The first guess, that the new anchor had been asked of the dying server, was wrong.
+
+**Fix.** The view that moves the holder's addresses ends the wait.
+
+**Test.** `TestRequestStopsWaitingForAHolderThatIsFenced`

@@ -184,3 +184,25 @@ func TestAnHeirLetsABrowsersOwnRequestsComeFirst(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestABrowsersCrossedUpdateWaitsAsItsReinviteWould(t *testing.T) {
+	scripted(t, func(w *world) {
+		page := w.browser("100")
+		a, b := w.connect(page, "101", w.phone("101"))
+		var offered []bool
+		page.OnRequest = func(req *sipgo.Request) (int, string) {
+			if !req.IsInvite() || len(offered) == 2 {
+				return 0, ""
+			}
+			if offered = append(offered, len(req.Body()) > 0); len(offered) == 1 {
+				a.Holding = true
+				a.Update()
+			}
+			return 491, ""
+		}
+		w.crash(gap)
+		w.await("the takeover's re-INVITE", func() bool { return a.Reinvites == 1 })
+		expect(w, "which re-INVITEs had offers", fmt.Sprint(offered), "[true false]")
+		w.hearsMusic(b)
+	})
+}

@@ -206,7 +206,9 @@ func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
 	case req.Method == sipgo.INVITE:
 		s.offers().reinvited(req, server)
 	case req.Method == sipgo.UPDATE:
-		give(s.offers().updated(req))
+		if !s.update.hold(s.offers(), req, server) {
+			give(s.offers().updated(req))
+		}
 	case req.Method == sipgo.REFER:
 		reply := s.Call.Referred(s.Leg, req)
 		if reply.Status == sipgo.StatusAccepted {

@@ -165,7 +165,7 @@ func (in *Incoming) settle(s Side) {
 	case in.first():
 		in.settleFirst(s)
 	case s.Out == nil:
-		if in.crossed = (time.Time{}); !s.offers().revive(in) {
+		if in.crossed = (time.Time{}); !s.offers().revive(in.Offer.WebRTC != nil && in.Kind == Reinvite) {
 			in.settleReinvite(s)
 		}
 	}

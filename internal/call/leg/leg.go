@@ -90,6 +90,7 @@ type Leg struct {
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.
+	update      crossedUpdate   // The end's, while it waits.
 	challenges  auth.Challenges // The last that its carrier made.
 }
 
@@ -208,7 +209,7 @@ func (l *Leg) Saved() {
 // Deadline is when the leg next needs a step; zero for never.
 func (l *Leg) Deadline() time.Time {
 	return txn.Earliest(l.Reinvite.NotBefore, l.Timer.Due, l.Audio.deadline(), l.Path.Deadline(), l.probeAt, l.ringCheckAt(), l.Life.Deadline(),
-		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline(), l.Replies.Owed.deadline())
+		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline(), l.Replies.Owed.deadline(), l.update.until)
 }
 
 func (l *Leg) datagrams() bool { return l.Path.Flow.Transport == sip.UDP }

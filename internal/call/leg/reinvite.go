@@ -103,7 +103,7 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		s.revived(out, res)
 		return
 	}
-	s.crossed = res.StatusCode == sipgo.StatusRequestPending || s.In != nil && !s.In.Final()
+	s.crossed = res.StatusCode == sipgo.StatusRequestPending || s.In != nil && !s.In.Final() || s.update.req != nil
 	if res.IsSuccess() {
 		s.accepted(out, res)
 		return

@@ -39,8 +39,11 @@ func (s Side) Tick() {
 // SettleAnchor asks for an anchor if one is missing.
 func (s Side) SettleAnchor() { s.Audio.settle(s) }
 
-// SettleAnswer gives the end's INVITE the best response that the call has for it.
-func (s Side) SettleAnswer() { s.In.settle(s) }
+// SettleAnswer gives the end's INVITE or waiting UPDATE the best response that the call has for it.
+func (s Side) SettleAnswer() {
+	s.In.settle(s)
+	s.update.settle(s.offers())
+}
 
 // SettleSession sends the ACK, re-INVITE or probe that the end needs.
 func (s Side) SettleSession() {

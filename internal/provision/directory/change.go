@@ -131,7 +131,7 @@ type Difference struct {
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	const mostExpected = 1 << 20
 	rows := min(len(change.Phones)+len(change.Numbers), mostExpected)
-	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}, replaced: map[string]reference{}}
+	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}, replaced: map[string]reference{}, rehashed: map[string]bool{}}
 	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
 	e.rehearsed, e.parkings, e.abandoned = change.rehearsed, map[string]string{}, change.Abandoned
 	e.file(change.File, change.Prune)
@@ -249,6 +249,9 @@ type edit struct {
 
 	// replaced has the stored sounds to which the change gives other audio, each with a field that names it.
 	replaced map[string]reference
+
+	// rehashed has the keys of the phones that keep their passwords under another realm or user name.
+	rehashed map[string]bool
 
 	oversized bool // A list is past its limit, so that no more work is spent on the change.
 	abandoned func() error

@@ -101,6 +101,7 @@ func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 	case phone.Password != "":
 		given := phone.HA1
 		phone.HA1, phone.HA1SHA256 = phone.hashes(tenant)
+		e.noteRehash(tenant, phone)
 		if given != "" && !strings.EqualFold(given, phone.HA1) {
 			e.fail(at, "ha1", "ha1 is not the hash of this user, realm and password; give only one of password and ha1")
 		}

@@ -67,8 +67,21 @@ func mailboxIn(key string, value []byte) *Voicemail {
 	return nil
 }
 
+// noteRehash is for a phone that is given with its password.
+func (e *edit) noteRehash(tenant Tenant, phone Phone) {
+	old, exists := e.base.Phone(tenant.Name, phone.Extension)
+	if !exists || old.HA1 == phone.HA1 {
+		return
+	}
+	oldTenant, _ := e.base.Tenant(tenant.Name)
+	old.Password = phone.Password
+	if ha1, _ := old.hashes(oldTenant); ha1 == old.HA1 {
+		e.rehashed[Ref{KindPhone, tenant.Name, phone.Extension}.key()] = true
+	}
+}
+
 // sameHolder reports whether a new value leaves a phone its name and password, or a group its members.
-func sameHolder(key string, old, value []byte) bool {
+func (e *edit) sameHolder(key string, old, value []byte) bool {
 	if value == nil {
 		return false
 	}
@@ -79,18 +92,18 @@ func sameHolder(key string, old, value []byte) bool {
 	}
 	was, _ := decodePhone("", old)
 	is, _ := decodePhone("", value)
-	return was.Name == is.Name && was.HA1 == is.HA1 && was.HA1SHA256 == is.HA1SHA256
+	return was.Name == is.Name && (e.rehashed[key] || was.HA1 == is.HA1 && was.HA1SHA256 == is.HA1SHA256)
 }
 
 // after returns the counts once the stored value of the extension's phone or group has changed.
-func (f FormerMailbox) after(key string, old, value []byte, l level.Level) FormerMailbox {
+func (f FormerMailbox) after(e *edit, key string, old, value []byte, l level.Level) FormerMailbox {
 	switch was, is := mailboxIn(key, old), mailboxIn(key, value); {
 	case was != nil && is == nil:
-		f.Closed, f.Reopens = f.Closed+1, l >= level.Three && sameHolder(key, old, value)
+		f.Closed, f.Reopens = f.Closed+1, l >= level.Three && e.sameHolder(key, old, value)
 	case was != nil && is.PIN != was.PIN:
 		f.Resets++
 	case was != nil, !f.Reopens:
-	case !sameHolder(key, old, value):
+	case !e.sameHolder(key, old, value):
 		f.Reopens = false
 	case is != nil: // The provisioned PIN went with the mailbox, so this one counts as new.
 		f.Closed, f.Resets, f.Reopens = f.Closed-1, f.Resets+1, false
@@ -116,7 +129,7 @@ func (e *edit) countMailboxChanges(given []FormerMailbox, l level.Level) {
 		}
 		if ref, old := refOf(key), e.base.table.Get(key); old != nil && !e.deletesTenant(ref.Tenant) {
 			former := e.base.formerMailbox(ref.Tenant, ref.Name)
-			if next := former.after(key, old, value, l); next != former {
+			if next := former.after(e, key, old, value, l); next != former {
 				e.writes[next.key()] = codec.Encode(next)
 			}
 		}

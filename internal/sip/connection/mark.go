@@ -49,6 +49,14 @@ type Mark struct {
 	HoldsBack bool          `cbor:"15,keyasint,omitempty"`
 	// Earlier has how far the last few marks had read. An ACK follows its mark, so the peer's last may be for one of these.
 	Earlier []uint32 `cbor:"161,keyasint,omitempty" level:"3"`
+	// Queue is in a last mark alone. It follows the unacknowledged bytes, and nothing of it has left.
+	Queue []Waiting `cbor:"162,keyasint,omitempty" level:"3"`
+}
+
+// Waiting is a Message that the next holder seals and sends.
+type Waiting struct {
+	Packet sip.Packet `cbor:"1,keyasint"`
+	Framed bool       `cbor:"2,keyasint,omitempty"`
 }
 
 // Repeated is a message that the next holder passes on again.
@@ -63,12 +71,17 @@ type Obstacle string
 
 const farBehind Obstacle = "behind"
 
-// Encode is called before the machine next changes, since the mark shares its memory.
+// Encode is called before the machine next changes, since the mark shares its memory. Its caller bounds Queue.
 func (mark Mark) Encode() []byte {
-	if data := codec.Encode(mark); len(data) <= maxMark {
+	bare := mark
+	bare.Queue = nil
+	switch data := codec.Encode(bare); {
+	case len(data) > maxMark:
+		return codec.Encode(Mark{Flow: mark.Flow, Epoch: mark.Epoch, Obstacle: farBehind})
+	case len(mark.Queue) == 0:
 		return data
 	}
-	return codec.Encode(Mark{Flow: mark.Flow, Epoch: mark.Epoch, Obstacle: farBehind})
+	return codec.Encode(mark)
 }
 
 // Urgency orders connections for adoption: those in a call first, and then by the time of their last call.
@@ -134,6 +147,9 @@ func (m *Machine) LastMark(now clock.Boot) (mark Mark, made bool) {
 	if m.Movable() {
 		m.marks.made = true
 		mark, made = m.Mark(now)
+		for _, message := range m.out.unstaged() {
+			mark.Queue = append(mark.Queue, Waiting{message.Packet, message.Framed})
+		}
 		m.phase = Left
 	}
 	return mark, made
@@ -179,7 +195,7 @@ func (m *Machine) Adopt(now clock.Boot, mark Mark, age time.Duration) {
 		}
 		m.out.flights = []flight{owed}
 	}
-	if mark.HoldsBack {
+	if m.out.inherit(mark.Queue); mark.HoldsBack {
 		m.Suspect(now.Add(-LongestHeld))
 	}
 }

@@ -55,6 +55,22 @@ func (o *output) unacknowledged() (messages []Message) {
 
 func (o *output) unstaged() []Message { return slices.Concat(o.taken, o.queue) }
 
+// inherit puts the last holder's queue ahead of this one's.
+func (o *output) inherit(queue []Waiting) {
+	var messages []Message
+	for _, waiting := range queue {
+		message := Message{Packet: waiting.Packet, Framed: waiting.Framed}
+		if !message.Framed {
+			message.Label = waiting.Packet.Label()
+		}
+		messages, o.queued = append(messages, message), o.queued+len(message.Data)
+	}
+	o.queue = append(messages, o.queue...)
+}
+
+// Backlog returns the size of the messages that have yet to be taken.
+func (m *Machine) Backlog() int { return m.out.queued }
+
 // Admission is what becomes of a message that is offered.
 type Admission uint8
 

@@ -58,19 +58,34 @@ type channel struct {
 	*gob.Decoder
 	net.Conn
 	unread io.Reader // What the decoder has not taken.
+	source *source
 	// roundTrip is that of the handshake, and detoured says that it went by way of a member. Both are for the side that dialled.
 	roundTrip time.Duration
 	detoured  bool
 }
 
-func newChannel(conn *tls.Conn) channel {
-	unread := bufio.NewReader(conn)
-	return channel{Encoder: gob.NewEncoder(conn), Decoder: gob.NewDecoder(unread), Conn: conn, unread: unread}
+// source limits each wait for bytes, if it has a patience. A large batch may so take any time while it keeps coming.
+type source struct {
+	net.Conn
+	patience time.Duration
+}
+
+func (s *source) Read(p []byte) (int, error) {
+	if s.patience > 0 {
+		_ = s.SetReadDeadline(time.Now().Add(s.patience))
+	}
+	return s.Conn.Read(p)
+}
+
+func newChannel(conn net.Conn) channel {
+	from := &source{Conn: conn}
+	unread := bufio.NewReader(from)
+	return channel{Encoder: gob.NewEncoder(conn), Decoder: gob.NewDecoder(unread), Conn: conn, unread: unread, source: from}
 }
 
 // nextBatch is for an heir, whose keeper may have frozen or lost its machine.
 func (c channel) nextBatch() (next batch, err error) {
-	_ = c.SetReadDeadline(time.Now().Add(dialTime + allowance(c.roundTrip)))
+	c.source.patience = dialTime + allowance(c.roundTrip)
 	err = c.Decode(&next)
 	return next, err
 }

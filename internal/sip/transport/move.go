@@ -16,6 +16,8 @@ const (
 	flushTime = 500 * time.Millisecond
 	// deafTime is how long after its release an address that was left still draws no reset, while the network follows it.
 	deafTime = 400 * time.Millisecond
+	// maxBacklog is for the queues in all of an address's last marks, since its other connections wait for those too.
+	maxBacklog = 2 << 20
 )
 
 // Movable reports whether the flow's connection, if it has one, would go on after Leave.
@@ -46,10 +48,16 @@ func (s *site) leave() {
 	flushing, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	var waits []func() bool
-	for _, c := range streams {
-		waits = append(waits, c.leave(flushing))
+	room := maxBacklog
+	for _, c := range byBacklog(streams) {
+		if backlog := c.comeToRest(flushing); backlog > room {
+			s.t.cfg.Log.Warn("resetting a connection that is too far behind to move", "remote", c.flow.Remote, "bytes", backlog)
+			c.close()
+		} else {
+			waits, room = append(waits, c.leave()), room-backlog
+		}
 	}
-	moved.WithLabelValues("packed").Add(float64(len(streams)))
+	moved.WithLabelValues("packed").Add(float64(len(waits)))
 	confirming, confirmed := context.WithTimeout(s.ctx, patience)
 	s.t.group.Go(func() {
 		defer confirmed()
@@ -60,8 +68,18 @@ func (s *site) leave() {
 	<-confirming.Done()
 }
 
-// leave makes the last mark of a frozen stream, once that is still or ctx has ended.
-func (c *stream) leave(ctx context.Context) (wait func() bool) {
+// byBacklog puts those last that are furthest behind, so that they use up no other's time or room.
+func byBacklog(streams []*stream) []*stream {
+	backlogs := map[*stream]int{}
+	for _, c := range streams {
+		backlogs[c] = ask(c, (*connection.Machine).Backlog)
+	}
+	slices.SortFunc(streams, func(a, b *stream) int { return backlogs[a] - backlogs[b] })
+	return streams
+}
+
+// comeToRest waits until a frozen stream is still or ctx has ended, and returns the size of what is left in its queue.
+func (c *stream) comeToRest(ctx context.Context) (backlog int) {
 	finished(ctx, c.reader.done)
 	c.mu.Lock()
 	c.state.Leave()
@@ -70,6 +88,11 @@ func (c *stream) leave(ctx context.Context) (wait func() bool) {
 	if written != nil {
 		finished(ctx, written)
 	}
+	return ask(c, (*connection.Machine).Backlog)
+}
+
+// leave makes the last mark.
+func (c *stream) leave() (wait func() bool) {
 	c.mu.Lock()
 	wait, left := c.marker.mark(c.state.LastMark), c.state.Phase() == connection.Left
 	c.mu.Unlock()

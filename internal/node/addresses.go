@@ -28,6 +28,7 @@ func (in *incarnation) Expect(ip netip.Addr) {
 func (in *incarnation) Hold(held cluster.Address) {
 	in.registrarLoop.Post(func() { in.registrar.Hold(held) }) // Ahead of the REGISTERs that come with connections.
 	in.lampLoop.Post(func() { in.lamps.Hold(held) })
+	in.borrower.end(held.IP)
 	_ = in.gate.Keep(held.IP) // openAddress tries again, and reports a failure.
 	if held.From != 0 {       // The announcement need not wait for the kernel to have the address.
 		in.relay.Expect(held.IP)

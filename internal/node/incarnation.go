@@ -55,6 +55,7 @@ type incarnation struct {
 	device    *address.Link
 	mover     address.Mover
 	relay     *relay.Relay
+	borrower  *borrower
 	link      *link.Link
 	transport *transport.Transport
 	marks     *marks.Service
@@ -88,6 +89,7 @@ type incarnation struct {
 // Its entry begins as the given one.
 func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry cluster.Server) (*incarnation, error) {
 	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New(), lampLoop: loop.New(), unopened: map[netip.Addr]cluster.Address{}}
+	in.borrower = newBorrower(in.limitLoan)
 	in.draining.Store(entry.Draining)
 	in.wasCutOff = n.latest().Ends.Silent()
 	in.ctx, in.end = context.WithCancel(ctx)
@@ -138,6 +140,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry c
 	n.mu.Unlock()
 	var watchers sync.WaitGroup
 	watchers.Go(func() { followSegments(in.ctx, entry.Segments, n.segments, in.setSegments) })
+	watchers.Go(func() { in.borrower.run(in.ctx, in.log) })
 	closers = append(closers, watchers.Wait)
 	if err := runWatched(in.ctx, in.node.page.Hung, in.log, in.loop, in.registrarLoop, in.lampLoop); err != nil {
 		closers = []func(){in.mover.Close} // The loop may hold the other parts' locks, and they end with the process.

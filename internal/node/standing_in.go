@@ -18,18 +18,25 @@ func (in *incarnation) CanStandIn() bool {
 
 // StandIn implements standby.Service. The address is drawn under the epoch that its heir will have, so a Hold goes on from there.
 func (in *incarnation) StandIn(ip netip.Addr, epoch ident.Epoch, until clock.Boot) error {
-	until, err := in.gate.Borrow(ip, until)
-	if err == nil {
-		err = in.relay.StandIn(ip, until)
-	}
+	err := in.borrower.borrow(ip, until)
 	if err == nil {
 		in.network().StandIn(ip, epoch+1)
 	}
 	return err
 }
 
+// limitLoan tells the kernel and the relay when a loan ends.
+func (in *incarnation) limitLoan(ip netip.Addr, until clock.Boot) error {
+	until, err := in.gate.Borrow(ip, until)
+	if err != nil {
+		return err
+	}
+	return in.relay.StandIn(ip, until)
+}
+
 // StandDown implements standby.Service.
 func (in *incarnation) StandDown(ip netip.Addr) {
+	in.borrower.end(ip)
 	in.relay.StandDown(ip)
 	in.network().Abandon(ip)
 }

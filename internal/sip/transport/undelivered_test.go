@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/sip"
 	"stayline/internal/sip/connection"
 )
 
@@ -64,5 +66,45 @@ func TestAClaimResetsNoConnectionThatOnlyWaitsForItsBackup(t *testing.T) {
 		}
 		r.backup.locked(func() { close(r.backup.confirm[p.port]) })
 		p.want("news")
+	})
+}
+
+func TestAPhoneThatLacksOnlyRepliesKeepsItsConnectionThroughAClaim(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		commanded := r.newPhone("commanded", nil)
+		commanded.sendOld(everything)
+		r.path.lose(p.port, everything)
+		for _, phone := range []*crashPhone{p, commanded} {
+			for _, line := range []string{"SIP/2.0 202 Accepted", "ACK sip:phone SIP/2.0"} {
+				r.Send(sip.Packet{Flow: phone.flow, Call: "call", Data: []byte(line + "\r\nContent-Length: 0\r\n\r\n")})
+			}
+			phone.awaitMark("the replies", func(m connection.Mark) bool { return bytes.Contains(m.TCP.Unacknowledged, []byte("ACK")) })
+		}
+		r.takeOver(r.crash(), func() {})
+		for await(t, r.askUndelivered())["call"] {
+			time.Sleep(lull)
+		}
+		r.path.lose(p.port, nil)
+		r.path.lose(commanded.port, nil)
+		p.want("202 Accepted")
+		p.want("ACK")
+		commanded.send(ping)
+		commanded.wantReset()
+	})
+}
+
+func TestAClaimResetsNoConnectionThatOnlyWaitsForItsAdoption(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		p.sendOld(everything)
+		left := r.crash()
+		r.path.lose(p.port, nil)
+		r.takeOver(left, func() {
+			r.quota.mu.Lock() // An adoption needs it.
+			time.AfterFunc(claimLimit+time.Second, r.quota.mu.Unlock)
+		})
+		for await(t, r.askUndelivered())["call"] {
+			time.Sleep(lull)
+		}
+		p.want("old")
 	})
 }

@@ -14,9 +14,9 @@
 | A server that was cut off is tried with live calls | A shorter trial | [Open](bugs/cut-off-server-is-tried-with-live-calls.md) |
 | A cut from a few ends that ignore OPTIONS | A threshold of one end | [Open](bugs/cut-from-few-deaf-ends-goes-unnoticed.md) |
 | A shared fault or a second hang replaces nobody | Two looser limits | [Open](bugs/shared-fault-replaces-nobody.md) |
-| A crash resets a phone that is out of reach | A longer limit | [Open](bugs/crash-resets-phone-out-of-reach.md) |
+| A crash resets a phone that is out of reach | A longer limit, and no reset for replies or during an adoption | [Open](bugs/crash-resets-phone-out-of-reach.md) for a request |
 | An early announcement that no fence follows | Leaving it out | [Open](bugs/early-announcement-without-a-fence.md) |
-| A slow reader loses its queued messages in a drain | A longer wait | [Open](bugs/slow-reader-loses-messages-in-drain.md) |
+| A slow reader loses its queued messages in a drain | A longer wait, and then the queue in the last mark | [Fixed](bugs/slow-reader-loses-messages-in-drain.md) |
 | Menus' and groups' bills after a long outage | The audit's history, and two more runs | [The audit was wrong](bugs/long-outage-in-two-sites.md#the-bills-traced) |
 | Old INVITEs ring after two outages | The logs, and a test of the rule | [Fixed](bugs/old-invite-rings-after-two-outages.md) |
 | Two re-INVITEs after paired kills | The logs of the first pair | No bug there. The second victim had taken over the first one's calls 0.4 s before, so there were two takeovers, and the checker counted both against one kill. |

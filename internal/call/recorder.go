@@ -175,6 +175,6 @@ func (r *recorder) track(l *leg.Leg) media.Track {
 		File: r.Draft.ID.String(), From: r.Draft.At, Channel: uint8(slices.Index(r.Sides[:], l.ID)),
 		Paused: reason != recording.None && reason != recording.Codec || !r.RetryAt.IsZero(),
 	}
-	track.Opus[track.Channel], track.Opus[1-track.Channel] = l.OpusTypes()
+	l.NumberCodecs(&track)
 	return track
 }

@@ -126,7 +126,9 @@ func (s *Spec) Bridges() bool { return (s.Remote.IsValid() || s.WebRTC.On()) && 
 type Music struct {
 	On          bool   `cbor:"1,keyasint,omitempty"`
 	Name        string `cbor:"2,keyasint,omitempty"` // Empty for the built-in music.
-	PayloadType uint8  `cbor:"3,keyasint,omitempty"` // 0 (PCMU), 8 (PCMA) or Silence.
+	PayloadType uint8  `cbor:"3,keyasint,omitempty"` // 0 (PCMU), 8 (PCMA), that of Dynamic, or Silence.
+	// Dynamic is set for an end that has G.711 only under a dynamic payload type.
+	Dynamic Codec `cbor:"210,keyasint,omitempty" level:"3"`
 	// Tone is played in place of the music. Without On, it is played only while the peer sends nothing.
 	Tone Tone `cbor:"140,keyasint,omitempty" level:"1"`
 }

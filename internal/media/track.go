@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"strconv"
 	"time"
@@ -20,6 +21,33 @@ type Track struct {
 	Paused bool `cbor:"4,keyasint,omitempty"`
 	// Opus has that codec's payload type on each channel, or 0.
 	Opus [Channels]uint8 `cbor:"5,keyasint,omitzero"`
+	// PCMU and PCMA do so for G.711 under a dynamic one.
+	PCMU [Channels]uint8 `cbor:"6,keyasint,omitzero" level:"3"`
+	PCMA [Channels]uint8 `cbor:"7,keyasint,omitzero" level:"3"`
+}
+
+// Add takes each codec that a channel may have, with its rtpmap's value.
+func (t *Track) Add(channel, payloadType uint8, format string) {
+	var one Codecs
+	one.Add(payloadType, format)
+	if t.Opus[channel] = cmp.Or(t.Opus[channel], one.Opus); one.Play == PCMU {
+		t.PCMU[channel] = cmp.Or(t.PCMU[channel], one.G711)
+	} else {
+		t.PCMA[channel] = cmp.Or(t.PCMA[channel], one.G711)
+	}
+}
+
+// CodecOf returns that of a payload type on a channel.
+func (t *Track) CodecOf(channel, payloadType uint8) Codec {
+	switch payloadType {
+	case TypePCMU, t.PCMU[channel]:
+		return PCMU
+	case TypePCMA, t.PCMA[channel]:
+		return PCMA
+	case t.Opus[channel]:
+		return Opus
+	}
+	return NoCodec
 }
 
 const (
@@ -34,7 +62,7 @@ const (
 )
 
 // Runs reports whether the anchor is to record.
-func (t Track) Runs() bool { return t.File != "" && !t.Paused }
+func (t *Track) Runs() bool { return t.File != "" && !t.Paused }
 
 // PartName returns the File of the chunks in one part of a recording.
 func PartName(file string, part int64) string {

@@ -20,16 +20,14 @@ func (l *Leg) Undecodable() bool {
 	return agreed != nil && !PlayerOffer.Has(agreed[slices.IndexFunc(agreed, sdp.Codec.Voice)])
 }
 
-// OpusTypes returns that codec's payload types in what the end sends and what it is sent, or 0.
-func (l *Leg) OpusTypes() (sent, received uint8) {
-	of := func(all sdp.Codecs) uint8 {
-		var codecs media.Codecs
-		for _, codec := range all {
-			codecs.Add(codec.Type, codec.Format())
-		}
-		return codecs.Opus
+// NumberCodecs gives the end's Track the payload types of what it sends and of what it is sent.
+func (l *Leg) NumberCodecs(track *media.Track) {
+	for _, codec := range l.Session.Local.Codecs {
+		track.Add(track.Channel, codec.Type, codec.Format())
 	}
-	return of(l.Session.Local.Codecs), of(l.Session.Remote.Codecs)
+	for _, codec := range l.Session.Remote.Codecs {
+		track.Add(1-track.Channel, codec.Type, codec.Format())
+	}
 }
 
 // decodableFirst leaves out none of the codecs, since the end may have no other.

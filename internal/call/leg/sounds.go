@@ -42,17 +42,19 @@ func toneOf(countryCode string) media.Tone {
 
 // sound returns what an end that is not muted is played, given the call's music.
 func (l *Leg) sound(far *Far, music string, codecs sdp.Codecs) media.Music {
-	payloadType := uint8(media.Silence)
+	payloadType, dynamic := uint8(media.Silence), media.NoCodec
 	if i := slices.IndexFunc(codecs, func(c sdp.Codec) bool { return c.Type == sdp.PCMU.Type || c.Type == sdp.PCMA.Type }); i >= 0 {
 		payloadType = codecs[i].Type
+	} else if playable := l.PlayerCodecs(); playable.G711 != 0 {
+		payloadType, dynamic = playable.G711, playable.Play
 	}
 	switch {
 	case l.Audio.Tone != media.NoTone && payloadType != media.Silence:
-		return media.Music{On: l.State == Up && (far.Source == Nothing || far.Answered), Tone: l.Audio.Tone, PayloadType: payloadType}
+		return media.Music{On: l.State == Up && (far.Source == Nothing || far.Answered), Tone: l.Audio.Tone, PayloadType: payloadType, Dynamic: dynamic}
 	case far.Source == Nothing && l.State != Up || far.Source != Nothing && !far.Session.Holding:
 		return media.Music{}
 	case far.Music != nil:
 		music = *far.Music
 	}
-	return media.Music{On: true, Name: music, PayloadType: payloadType}
+	return media.Music{On: true, Name: music, PayloadType: payloadType, Dynamic: dynamic}
 }

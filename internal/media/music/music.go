@@ -25,6 +25,7 @@ const (
 // Player is all that one listener is played, as an RTP stream of its own. The stream of the listener's peer is
 // left as it is, so that neither's sequence numbers step back, and no counter has to be stored.
 type Player struct {
+	dynamic   media.Codec
 	ssrc      uint32
 	sequence  uint16
 	timestamp uint32 // Of frame 0.
@@ -48,14 +49,19 @@ func (p *Player) Cue(samples []int16) {
 	p.samples, p.position, p.begins = samples, 0, true
 }
 
+// SetDynamic says which law of G.711 a dynamic payload type stands for, if any.
+func (p *Player) SetDynamic(law media.Codec) { p.dynamic = law }
+
 // Next writes the next packet into buffer. Frame counts FrameTimes on the caller's clock. It returns nil
 // for a payload type other than G.711's.
 func (p *Player) Next(buffer []byte, frame int64, payloadType uint8) packet.RTP {
-	if payloadType != media.TypePCMU && payloadType != media.TypePCMA {
+	codecs := media.Codecs{Play: p.dynamic, G711: payloadType}
+	codec := codecs.Of(payloadType)
+	if codec == media.NoCodec {
 		return nil
 	}
 	law := g711.EncodeUlawFrame
-	if payloadType == media.TypePCMA {
+	if codec == media.PCMA {
 		law = g711.EncodeAlawFrame
 	}
 	out := p.header(buffer, frame, payloadType, rate)

@@ -36,6 +36,9 @@ func (r *Relay) cue(a *anchor, before media.Music) {
 	} else if !a.ringing.insists(now) {
 		delete(r.playing, a)
 	}
+	if plays {
+		a.player.SetDynamic(m.Dynamic)
+	}
 	if starts {
 		a.player.Cue(samples)
 	}

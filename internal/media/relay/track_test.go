@@ -161,3 +161,27 @@ func TestARoomsRecordingListsWhatItLacksOfAnotherParty(t *testing.T) {
 		})
 	}
 }
+
+func TestG711UnderADynamicTypeIsRecordedAndHasMusic(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	st, x := newStudio(s)
+	caller, callee := s.call(x, x, func(a, _ *media.Spec) {
+		a.Track = media.Track{File: "f", From: st.draft.At}
+		a.Track.Add(1, 96, "PCMU/8000")
+	})
+	eventually(t, "the callee's speech in the recording", func() bool {
+		p := callee.next()
+		p[1] = 96
+		callee.send(p, callee.spec.Anchor)
+		caller.receive(music.FrameTime)
+		time.Sleep(music.FrameTime)
+		return st.voices() != 0
+	})
+	caller.spec.Music = media.Music{On: true, PayloadType: 97, Dynamic: media.PCMA}
+	caller.install()
+	eventually(t, "music", func() bool {
+		p, _ := caller.receive(hush)
+		return len(p) == 172 && p[1] == 97
+	})
+}

@@ -82,8 +82,8 @@ func (c *Conversation) Heard(p packet.RTP) { c.hear(c.far(), p, false) }
 func (c *Conversation) far() uint8 { return c.track.Channel&1 ^ 1 }
 
 func (c *Conversation) hear(channel uint8, p packet.RTP, muted bool) {
-	codecs := media.Codecs{Opus: c.track.Opus[channel]}
-	codec := codecs.Of(p.PayloadType())
+	codec := c.track.CodecOf(channel, p.PayloadType())
+	keyed := len(p.Payload()) == wordless && p.PayloadType() != typeComfortNoise && codec == media.NoCodec
 	if muted || len(p.Payload()) <= wordless || p.PayloadType() == typeComfortNoise {
 		codec = media.NoCodec
 	} else if codec == media.NoCodec {
@@ -91,7 +91,7 @@ func (c *Conversation) hear(channel uint8, p packet.RTP, muted bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keyed[channel] = len(p.Payload()) == wordless && p.PayloadType() != typeComfortNoise && codecs.Of(p.PayloadType()) == media.NoCodec
+	c.keyed[channel] = keyed
 	if !c.waiting[channel].add(p, codec, c.zero) {
 		lostAudio.Add(packetTime.Seconds())
 	}

@@ -19,10 +19,9 @@ type prompts struct {
 
 // Played takes a packet of a prompt for the end.
 func (c *Conversation) Played(p packet.RTP) {
-	codecs := media.Codecs{Opus: c.track.Opus[c.far()]}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.played.add(p, codecs.Of(p.PayloadType()), c.zero)
+	c.played.add(p, c.track.CodecOf(c.far(), p.PayloadType()), c.zero)
 }
 
 func (p *prompts) wind(packets backlog) span {

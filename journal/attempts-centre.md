@@ -11,7 +11,7 @@
 | A `Last-Event-ID` beyond the log's end skips events. | Read | Fixed already: `Follower.Resume` gives a `gap`, and `TestAPositionInAnotherLogGivesAGap` covers such positions. |
 | Another tenant's parking or menu makes the far end anonymous. | `TestACallerStillKnowsTheFarEndAfterItsParkingOrMenu`, which is new | It does not reproduce. |
 | Chromium with `max-bundle` and video first refuses our answer. | A script with Chromium | [Fixed](bugs/browser-video-first-refuses-answer.md). |
-| G.711 under a dynamic number gets 488 from a browser. | The same script | [Fixed](bugs/browser-refuses-dynamic-g711.md). By reading, hold music and the recording of calls still know G.711 only by its static numbers. That was not run. |
+| G.711 under a dynamic number gets 488 from a browser. | The same script | [Fixed](bugs/browser-refuses-dynamic-g711.md). Hold music and recordings had the same fault, which is [fixed](bugs/centre-dynamic-g711-unrecorded.md) too. |
 | An outage makes all sleeping mobiles expire at once. | `TestMobileWaitsForItsTurnAtTheWebhookAfterAnOutageToo`, which is new | Fixed already, with [the crash's case](bugs/push-crash-expires-sleeping-mobiles.md). |
 | Offers of T.38 that cross answer each other. | A test of the call | [Fixed](bugs/fax-crossing-offers-answer-each-other.md). |
 | Audio from a newer temporary IPv6 address is not heard. | A test of the latch | [Fixed](bugs/ipv6-temporary-address-is-unheard.md). |

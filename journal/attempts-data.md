@@ -6,6 +6,10 @@
 | After a force, answered calls lack a record, a receiver keeps a wrong bill, or an uncommitted record replaces a true one. | A script and three tests | [Fixed](bugs/store-force-strands-live-calls.md), as far as a fix can go |
 | An archive lies beside a journal from another time. | A seeded test | Real, and [fixed](bugs/archive-beside-another-journal.md) |
 | A recording lacks speech and lists no gap. | A lab run and two tests | [Fixed](bugs/recording-hides-lost-speech.md) |
+| A recording lacks its callee's first quarter of a second, and lists no gap. | Read the stored file, and ran four tests and two scenarios. | [Fixed](bugs/recording-lacks-speech-unlisted.md) |
+| A recording in a room lists no gap for another party's lost speech, and loses all voices beside a paused or `never` party. | A script and three tests | [Fixed](bugs/centre-room-recording-lacks-voices.md) |
+| On busy cores, recordings lack sound and list no gap. | Ran `contact-centre` with every phone recorded, on three cores. | Real, and [fixed](bugs/recording-ahead-of-its-time-is-overwritten.md) |
+| On busy cores, a queue's callers are offered out of order. | Five such runs, one of them with one offer at a time | A delay of seconds is [fixed](bugs/queue-caller-works-through-stale-hints.md). On starved cores, offers that are made together still ring up to 0.9 s out of order. |
 | Disks that hang for over 10 s cost sound. | The soak of sound | [Fixed](bugs/slow-disks-shorten-sound.md) |
 | Calls go unrecorded past the quota, or in G.722. | Read | Not changed. The first is what the quota asks for, and the second needs a new decoder. Both are reported. |
 | Sealing does not compare with what was stored. | The soak of sound, with empty, old and damaged disks | No file lacked a packet. |
@@ -23,7 +27,8 @@
 | A cluster that is restored beside the live one registers its trunks. | Read | True. The manual now says to keep it from the carriers. |
 | A live member that is removed and then stopped must be removed again. | Read | Not changed. It is still a server, and a change of secret that passed over it could cut off one that is only restarting. |
 | Members with different `retention_days` list different records. | Read | True, and nothing compares them. No fix was tried. |
-| A message that ends before its server notices a cut counts as heard. A recording's webhook has 5 s. | Read | No fix was tried. |
+| A message that ends before anybody notices a cut counts as heard. | A script and a test | [Fixed](bugs/office-message-heard-in-unnoticed-cut.md) |
+| A recording's webhook has 5 s. | Read | No fix was tried. |
 | A backup is taken during changes. | `TestABackupDuringChangesHasOneProvisioningAndEveryNoteThatStayed` | It restores. Its provisioning is of one moment, and its notes are read after that, so it lacks those that were deleted meanwhile. |
 | A member without `mail` may win the first retries. | A test | [Fixed](bugs/member-without-mail-takes-mail.md) |
 | A backup during changes may not be one state. | Made that test demand one whole state, for 20 seeds. Then made `backup` start again if anything had changed meanwhile. | Both runs passed, so the test does not hit the race, which reading still shows. The change was dropped: it reads all sound three times, and might never finish on a busy cluster. |

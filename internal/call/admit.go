@@ -3,6 +3,7 @@ package call
 import (
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/codes"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/path"
@@ -79,6 +80,20 @@ func inbound(dir directory.Directory, trunk directory.Trunk, req *sipgo.Request,
 	return routing.Inbound(dir, trunk, addressed, to)
 }
 
+// hiddenNumber returns that of a carrier's caller who withholds it. Below level 3 a member might show it to the tenant.
+func (s *step) hiddenNumber(caller *leg.Leg, req *sipgo.Request) string {
+	if !caller.Party.Withheld || caller.Trunk == "" || s.View.Level < level.Three {
+		return ""
+	}
+	trunk, _ := s.Directory.Trunk(caller.Trunk)
+	for _, header := range []string{"P-Asserted-Identity", "Remote-Party-ID", "From"} {
+		if uri, given := sip.Address(req, header); given && !privacy.Anonymous(uri) {
+			return plainText(routing.FromTrunk(trunk, sip.User(uri)))
+		}
+	}
+	return ""
+}
+
 func (s *step) invited(e Invited) {
 	req := e.Request
 	party, meant := route(s.Directory, e.Caller, req)
@@ -89,6 +104,7 @@ func (s *step) invited(e Invited) {
 	pickup := pickupIn(req, party, meant, s.Now)
 	s.Pair[0], s.Emergency = l.ID, target.At(s.Now).Emergency && s.exemptFromChecks(req, target)
 	s.open(s.env, e.At, s.Epoch, l, target, sip.User(req.Recipient))
+	s.Record.HiddenFrom = s.hiddenNumber(l, req)
 	tenant, _ := s.Directory.Tenant(party.Tenant)
 	s.Music = tenant.Music
 

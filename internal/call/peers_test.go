@@ -156,7 +156,7 @@ func TestHiddenNumbersReachNeitherThePhoneNorItsTenantsRecord(t *testing.T) {
 		carrier.Headers = "Remote-Party-ID: <sip:+12125550100@first.test>;privacy=full\r\nDiversion: <sip:+12125550177@first.test>;privacy=full\r\n"
 		a, b := w.connect(carrier, reception, w.phone("100"))
 		a.HangUp()
-		expect(w, "a leak", strings.Contains(b.Invite.String()+fmt.Sprint(w.recordOf(a)), "21255501"), false)
+		expect(w, "a leak", strings.Contains(b.Invite.String()+fmt.Sprint(w.recordOf(a).For("acme"), w.recordOf(a).Exported()), "21255501"), false)
 	})
 }
 

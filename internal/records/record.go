@@ -53,6 +53,14 @@ type Record struct {
 	// Verification is the outcome of checking the caller's signature, on a trunk that does. One that has passed has an Attestation.
 	Verification string `json:"verification,omitempty" cbor:"160,keyasint,omitempty" level:"2"`
 	Attestation  string `json:"attestation,omitempty" cbor:"161,keyasint,omitempty" level:"2"`
+	// HiddenFrom is the number that a carrier gave for a caller who withheld it. It is for operators alone.
+	HiddenFrom string `json:"hidden_from,omitempty" cbor:"230,keyasint,omitempty" level:"3"`
+}
+
+// Exported returns the record for a billing system, which may show all of it to the tenant.
+func (r Record) Exported() Record {
+	r.HiddenFrom = ""
+	return r.In(time.UTC)
 }
 
 // In returns a copy for output, with its times in that zone, and with lists that JSON shows as lists even if they are empty.

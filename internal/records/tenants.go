@@ -65,7 +65,7 @@ func (r Record) For(tenant string) Record {
 	view.Legs = slices.DeleteFunc(slices.Clone(r.Legs), func(l Leg) bool { return foreign(l.Tenant) })
 	view.Transfers = slices.DeleteFunc(slices.Clone(r.Transfers), func(t Transfer) bool { return foreign(t.Tenant) })
 	view.Queues = slices.DeleteFunc(slices.Clone(r.Queues), func(v Visit) bool { return foreign(v.Tenant) })
-	view.Reached = nil
+	view.Reached, view.HiddenFrom = nil, ""
 	at := r.ReachedAt(tenant)
 	if at == nil {
 		return view
@@ -107,6 +107,7 @@ func (r Record) For(tenant string) Record {
 
 // Heading is the little of a stored Record that a listing for one tenant must decode.
 type Heading struct {
-	EndedAt time.Time `cbor:"9,keyasint"`
-	Reached []Reached `cbor:"24,keyasint,omitempty"`
+	EndedAt    time.Time `cbor:"9,keyasint"`
+	Reached    []Reached `cbor:"24,keyasint,omitempty"`
+	HiddenFrom string    `cbor:"230,keyasint,omitempty" level:"3"`
 }

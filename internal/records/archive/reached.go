@@ -61,7 +61,7 @@ func narrow(stored [][]byte, tenant string) error {
 		if err != nil {
 			return err
 		}
-		if len(heading.Reached) > 0 {
+		if len(heading.Reached) > 0 || heading.HiddenFrom != "" {
 			record, err := codec.Decode[records.Record](body)
 			if err != nil {
 				return err

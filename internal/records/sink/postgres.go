@@ -141,7 +141,7 @@ func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
 	defer cancel()
 	rows := make([]records.Record, len(batch))
 	for i, record := range batch {
-		rows[i] = record.In(time.UTC)
+		rows[i] = record.Exported()
 	}
 	text, err := json.Marshal(rows)
 	if err != nil {

@@ -238,7 +238,7 @@ func (w *Webhook) postInTurn(ctx context.Context, record records.Record) error {
 }
 
 func (w *Webhook) post(ctx context.Context, record records.Record) error {
-	body, err := json.Marshal(record.In(time.UTC))
+	body, err := json.Marshal(record.Exported())
 	if err != nil {
 		return err
 	}

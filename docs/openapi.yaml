@@ -1766,6 +1766,8 @@ components:
           type: string
         from_name:
           type: string
+        hidden_from:
+          type: string
         hung_up_by:
           type: string
         id:

@@ -10,7 +10,7 @@
 
 **Fix.** Each recording has at most two places in the line, so all grow while the backlog is sent. An end mark waits only for its own recording. Members count a new chunk as growth even if it is silence that leaves the file as it was.
 
-**What remains.** These were read in the code, and not shown. One round of the line must take under 10 s, which at 40 ms is about 2,000 recordings. Members watch only a recording's last part, which waits for any backlog of the part before it.
+**What remains.** This was read in the code, and not shown. One round of the line must take under 10 s, which at 40 ms is about 2,000 recordings.
 
 **Test.** `TestEveryRecordingGrowsSoonAfterTheStoreIsBack`, `TestARecordingIsNotFinishedWhileItsSilenceStillArrives` and `test/repro/sounds-backlog-outlasts-members-wait`. In its one run after the fix, two recordings were whole and the third listed 138 ms as lost, which was not traced.
 

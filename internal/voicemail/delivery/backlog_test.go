@@ -36,3 +36,27 @@ func TestARecordingIsNotFinishedWhileItsSilenceStillArrives(t *testing.T) {
 		}
 	})
 }
+
+// backlog gets the only chunk of its second part once the first has 30.
+type backlog struct{ trickle }
+
+func (b backlog) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, error) {
+	chunks, err := b.trickle.Chunks(ctx, id)
+	if id.Part == 0 {
+		return chunks, err
+	}
+	return chunks[:len(chunks)/30], err
+}
+
+func TestARecordingIsNotFinishedWhileAnEarlierPartStillArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, whole := backlog{trickle{since: time.Now()}}, false
+		d := &deliverer{Config: Config{Recordings: store}, seals: make(chan struct{}, sealsAtOnce), longSeals: make(chan struct{}, 1)}
+		d.Mailboxes.Files = store
+		last := material{id: sounds.ID{Part: 1}, earlier: []sounds.ID{{}}, join: func([]sounds.Chunk) []byte { return nil }}
+		last.ended = func(chunks []sounds.Chunk) bool { whole = len(chunks) > 0; return whole }
+		if _, err := d.seal(t.Context(), last); err != nil || !whole {
+			t.Errorf("it was finished after %v: %v", time.Since(store.since), err)
+		}
+	})
+}

@@ -19,12 +19,15 @@ type material struct {
 	// ended reports whether no more chunks are on the way. It is nil if that is known already.
 	ended func([]sounds.Chunk) bool
 	long  bool
+	// earlier are the parts whose chunks its server sends first.
+	earlier []sounds.ID
 }
 
 // seal stores the file, once its chunks have ended and it has stayed the same for settleTime. A server offers chunks for as
 // long as the store fails. So one that leaves no end mark counts as dead only StoreTime after the store was seen to work.
 func (d *deliverer) seal(ctx context.Context, m material) (sounds.File, error) {
 	var worked time.Time
+	var earlier int // The chunks of the earlier parts at that time.
 	join, offsets := m.join, map[int64]bool{}
 	m.join = func(chunks []sounds.Chunk) []byte {
 		for _, chunk := range chunks {
@@ -33,8 +36,17 @@ func (d *deliverer) seal(ctx context.Context, m material) (sounds.File, error) {
 		return join(chunks)
 	}
 	for seen := (sounds.File{}); ; {
-		had := len(offsets)
-		file, sealed, err := d.sealIfFinal(ctx, m, seen, worked.IsZero() || time.Since(worked) < media.StoreTime)
+		had, offered := len(offsets), worked.IsZero() || time.Since(worked) < media.StoreTime
+		if !offered {
+			now, err := d.countChunks(ctx, m.earlier)
+			if err != nil {
+				return seen, err
+			}
+			if offered = now > earlier; offered {
+				worked = time.Time{}
+			}
+		}
+		file, sealed, err := d.sealIfFinal(ctx, m, seen, offered)
 		switch {
 		case sealed || err != nil:
 			return file, err
@@ -45,12 +57,27 @@ func (d *deliverer) seal(ctx context.Context, m material) (sounds.File, error) {
 			if err := d.Mailboxes.Files.Save(ctx, sounds.NewFile(m.id, trial), trial); err != nil {
 				return file, err
 			}
+			if earlier, err = d.countChunks(ctx, m.earlier); err != nil {
+				return file, err
+			}
 			worked = time.Now()
 		}
 		if seen = file; !clock.Pause(ctx, settleTime) {
 			return file, ctx.Err()
 		}
 	}
+}
+
+func (d *deliverer) countChunks(ctx context.Context, parts []sounds.ID) (count int, _ error) {
+	for _, id := range parts {
+		d.longSeals <- struct{}{}
+		chunks, err := d.Recordings.Chunks(ctx, id)
+		if <-d.longSeals; err != nil {
+			return 0, err
+		}
+		count += len(chunks)
+	}
+	return count, nil
 }
 
 func (d *deliverer) sealIfFinal(ctx context.Context, m material, seen sounds.File, offered bool) (file sounds.File, sealed bool, _ error) {

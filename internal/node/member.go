@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/trouble"
 	"stayline/internal/call"
 	"stayline/internal/cluster/warden"
 	"stayline/internal/ledger"
@@ -34,7 +35,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	}
 	records, err := archive.Start(ctx, archive.Config{
 		Store: n.store, Ledger: n.ledger, State: state, Local: local, Stranded: call.Stranded,
-		DataDir: n.cfg.DataDir, Cluster: n.secret.ClusterID(), Retention: retention, Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
+		DataDir: n.cfg.DataDir, Cluster: n.secret.ClusterID(), Retention: retention, Sinks: sinks, KnowsDate: n.time.Agreed, Troubles: &trouble.Node, Log: n.log,
 	})
 	if err != nil {
 		return nil, err

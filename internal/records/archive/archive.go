@@ -21,6 +21,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/trouble"
 	"stayline/internal/ledger"
 	"stayline/internal/records"
 	"stayline/internal/store/etcd"
@@ -52,6 +53,7 @@ type Config struct {
 	// Stranded is call.Stranded.
 	Stranded func(stored []byte, lastAlive, now time.Time) (*records.Record, error)
 	Sinks    []Sink
+	Troubles *trouble.Board // It may be nil.
 	Log      *slog.Logger
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	_ "modernc.org/sqlite" // The driver.
 
 	"stayline/internal/base/codec"
@@ -156,6 +157,12 @@ func (d *database) holding() (holding, error) {
 // prepare creates what is missing, and returns what the file holds.
 func (d *database) prepare(ctx context.Context) (file label, err error) {
 	defer d.noteDamagedSchema(&err)
+	// SQLite would open such a file for reading, and never try again.
+	for _, name := range []string{d.path, d.path + "-wal"} {
+		if err := unix.Access(name, unix.W_OK); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return file, fmt.Errorf("%s cannot be written: %w", name, err)
+		}
+	}
 	var version int
 	if err := d.writer.QueryRowContext(ctx, `PRAGMA user_version`).Scan(&version); err != nil {
 		return file, fmt.Errorf("%s: %w", d.path, err)

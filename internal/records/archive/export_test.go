@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"context"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"stayline/internal/base/codec"
@@ -37,4 +39,9 @@ func (a *Archive) Indexed() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return len(w.entries)
+}
+
+func (a *Archive) RefuseWrites(ctx context.Context) error {
+	_, err := a.db.Load().writer.ExecContext(ctx, "PRAGMA query_only = true")
+	return err
 }

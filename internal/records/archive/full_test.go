@@ -12,6 +12,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
+	"stayline/internal/base/trouble"
 	"stayline/internal/lab/network"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
@@ -118,4 +119,16 @@ func TestAFullArchiveIsReadyForItsFirstQuery(t *testing.T) {
 	for _, a := range s.archives.Range {
 		storetest.Eventually(t, "the waiting records are indexed", func() bool { return a.(*archive.Archive).Indexed() == 10 })
 	}
+}
+
+func TestAnArchiveThatCannotBeWrittenIsATrouble(t *testing.T) {
+	var troubles trouble.Board
+	s := newSite(t, func(config *archive.Config) { config.Troubles = &troubles })
+	s.write(1)
+	s.awaitTrim()
+	for _, a := range s.archives.Range {
+		nettest.Must(t, a.(*archive.Archive).RefuseWrites(t.Context()))
+	}
+	s.write(1)
+	storetest.Eventually(t, "a trouble is raised", func() bool { return len(troubles.Current()) == 1 })
 }

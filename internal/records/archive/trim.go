@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/store"
@@ -23,12 +24,19 @@ type trimmer struct {
 	tended  time.Time // When trimmed last moved, or nothing was pending.
 }
 
+const archiveFailing trouble.Kind = "archive_failing"
+
 func (t *trimmer) collectAndTrim(ctx context.Context) error {
 	db, now, err := t.collect(ctx)
-	if db != nil && errors.Is(err, errFull) {
+	switch {
+	case db == nil:
+		return err
+	case errors.Is(err, errFull):
 		return errors.Join(err, db.waiting.keepUp(ctx, db, now))
-	}
-	if err != nil {
+	case err != nil:
+		if t.config.Troubles != nil && ctx.Err() == nil {
+			t.config.Troubles.Raise(archiveFailing, "call records cannot be added to its archive: "+err.Error())
+		}
 		return err
 	}
 	if now.Trimmed != t.trimmed || len(now.pending) == 0 {

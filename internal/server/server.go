@@ -145,6 +145,13 @@ func (s *Server) wire(cfg Config) {
 	s.addresses = holder.NewAddresses(holder.AddressesConfig{
 		Env: env, Own: cfg.Own, Move: cfg.Move, Service: copiedService{service, s}, Takeover: s.takeover, Undelivered: cfg.Undelivered,
 		AbsentUntil: func() time.Time { return s.absence.Until() }, Answering: func(ip netip.Addr) int { return s.reach.AnsweringPhones(ip) },
+		OnHandover: func(ip netip.Addr, refused bool) {
+			var unserved time.Time
+			if refused {
+				unserved = s.serving.UnheardSince(ip)
+			}
+			s.absence.Part(ip, unserved)
+		},
 	})
 	s.mover = holder.NewMover(s.addresses, copiedConnections{cfg.Connections, s})
 	s.invites = holder.NewInvitations(s.mover, cfg.Network)

@@ -55,6 +55,8 @@ type AddressesConfig struct {
 	Undelivered Undelivered
 	// AbsentUntil returns the end of the last time in which this server may have missed the ends' messages.
 	AbsentUntil func() time.Time
+	// OnHandover, if set, is told when an address begins to leave, and whether that is because it was not served.
+	OnHandover func(ip netip.Addr, refused bool)
 	// Answering, if set, says how many of a held address's phones are known to answer probes.
 	Answering func(ip netip.Addr) int
 }
@@ -228,7 +230,9 @@ func (a *Addresses) beginHandover(ip netip.Addr) {
 	if a.Answering != nil {
 		handover.Answering = a.Answering(ip)
 	}
-	a.handovers[ip] = level.Trim(a.View.Level, handover)
+	if a.handovers[ip] = level.Trim(a.View.Level, handover); a.OnHandover != nil {
+		a.OnHandover(ip, a.refused[ip] > 0)
+	}
 }
 
 func (a *Addresses) release(ip netip.Addr, heir ident.Incarnation) {

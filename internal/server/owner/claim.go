@@ -138,8 +138,12 @@ func (o *Owner) startAdopted(c *hosted, b takeover.Bid) {
 			c.queue = append(c.queue, outage)
 		}
 	}
+	toldUntil := b.Adopted.LastAlive
+	if b.Adopted.Planned { // Word may have been on its way to the last owner.
+		toldUntil = cmp.Or(toldUntil, o.Now()).Add(-liveness.Precision)
+	}
 	for _, event := range o.unreached {
-		if !b.Adopted.Planned && event.Until.After(b.Adopted.LastAlive) && slices.ContainsFunc(event.IPs, c.watches) {
+		if event.Until.After(toldUntil) && slices.ContainsFunc(event.IPs, c.watches) {
 			c.queue = append(c.queue, event)
 		}
 	}

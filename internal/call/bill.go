@@ -92,10 +92,15 @@ func (b *billing) endBy(m liveness.Moment) {
 
 // endLeft takes the time at which the last step's messages left.
 func (b *billing) endLeft(at time.Time) {
-	if !b.unsentEnd.IsZero() && b.end().Earliest.Equal(b.unsentEnd) && at.After(b.unsentEnd) {
-		b.Record.EndedAt, b.Bounds.End = at, liveness.Exactly(at)
-	}
+	b.putOffEnd(b.unsentEnd, at)
 	b.unsentEnd = time.Time{}
+}
+
+// putOffEnd moves the call's end from the time of a step to when its messages left, unless an end had left before.
+func (b *billing) putOffEnd(step, left time.Time) {
+	if !step.IsZero() && b.end().Earliest.Equal(step) && left.After(step) {
+		b.Record.EndedAt, b.Bounds.End = left, liveness.Exactly(left)
+	}
 }
 
 func (b *billing) end() liveness.Moment {

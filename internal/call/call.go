@@ -90,6 +90,7 @@ type call struct {
 	orphaned Outage
 	// referredAt is the arrival of a REFER that the last step accepted.
 	referredAt  time.Time
+	departures  departures
 	unmade      *unmade
 	unpublished unpublished
 	// unsent are the messages of a revoked step that still hold.
@@ -229,7 +230,9 @@ func (c *call) Summary() cluster.CallSummary {
 		Tenant: r.Tenant, From: r.From, To: r.To, SIPCallID: r.SIPCallID, StartedAt: r.StartedAt,
 		Answered: r.AnsweredAt != nil, Ended: c.Recorded, Others: c.othersSummaries(), InRoom: c.Script.party().Summary(),
 	}
-	summary.Parties = c.otherParties(summary)
+	if summary.Parties = c.otherParties(summary); summary.Answered {
+		summary.AnsweredAt, summary.Direction = *r.AnsweredAt, r.Direction
+	}
 	// A takeover is planned around the first ends, so those that are talking come first.
 	legs := slices.Clone(c.Legs)
 	slices.SortStableFunc(legs, func(a, b *leg.Leg) int { return cmp.Compare(a.State, b.State) })

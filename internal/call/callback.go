@@ -59,7 +59,7 @@ func (s *step) callbackTaken(agent *leg.Leg, listedAs string) {
 	joined, offering := callback.Hint.Ticket.Joined(), notes.Offering(string(callback.Hint.Ticket))
 	callback.Taken, callback.Owed = true, true
 	s.Record.Queues = append(s.Record.Queues, records.Visit{
-		Tenant: last.Target.Tenant, Queue: last.Target.Name, JoinedAt: joined, WaitMS: s.Now.Sub(joined).Milliseconds(), Outcome: records.CalledBack,
+		Tenant: last.Target.Tenant, Queue: last.Target.Name, JoinedAt: joined, WaitMS: s.cause().Earliest().Sub(joined).Milliseconds(), Outcome: records.CalledBack,
 	})
 	s.replaceStandIn(agent)
 	last.Holds = slices.DeleteFunc(last.Holds, func(name string) bool { return name == offering })

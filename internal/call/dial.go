@@ -255,6 +255,7 @@ func (d *dialler) releaseInvites(s *step) {
 		}
 		l.Place.Counted = true
 		l.Out.Release(s.On(l))
+		d.Inviting(l.Place.Branch)
 		d.watch(s, l)
 	}
 }
@@ -416,7 +417,7 @@ func (d *dialler) connect(s *step, winner *leg.Leg) {
 	winner.Place.Branch = 0
 	if s.Transfer == nil {
 		s.connect(s.leg(d.For), winner)
-		s.endScript()
+		s.endScriptAt(s.cause())
 		return
 	}
 	s.Transfer.Answered(winner.ID, s.Now)

@@ -237,7 +237,7 @@ func (s faults) unreached(e Unreached) {
 	for _, l := range s.Legs {
 		if anchored(l) {
 			if s.Reports = append(s.Reports, l.Audio.Anchor); cut {
-				s.noteSilence(o)
+				s.noteSilence(l.Life.SilenceIn(o))
 			}
 			l.Life.InterruptReports(o)
 		}

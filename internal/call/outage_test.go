@@ -113,7 +113,9 @@ func TestByeThatDiedWithAHolderOfUnknownLastHeartbeatIsBilledToTheLoss(t *testin
 func TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage(t *testing.T) {
 	for _, bye := range []bool{true, false} {
 		scripted(t, func(w *world) {
-			a, b := w.connect(w.carrier("first"), reception, w.phone("100"))
+			desk := w.phone("100")
+			desk.OnRequest = refusePulses
+			a, b := w.connect(w.carrier("first"), reception, desk)
 			w.crash(gap)
 			w.after(gap, func() { b.Hold(true) })
 			held := w.now.Add(gap)

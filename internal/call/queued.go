@@ -9,6 +9,7 @@ import (
 	"stayline/internal/call/queue"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/records"
 )
@@ -114,7 +115,7 @@ func (s *step) agentAnswered(winner *leg.Leg) (agent string) {
 	q, _ := s.Directory.Queue(p.Target.Tenant, p.Target.Name)
 	winner.Place.Wrap = &leg.Wrap{Agent: notes.TenantOf(s.Directory, p.Target.Tenant).Agent(agent), For: time.Duration(q.WrapSeconds) * time.Second}
 	if caller := p.Program.Caller; caller != nil {
-		s.out.Notes = append(s.out.Notes, caller.Answered(s.Now))
+		s.out.Notes = append(s.out.Notes, caller.Answered(s.cause()))
 	}
 	return agent
 }
@@ -126,14 +127,31 @@ func (s *step) noteAgent(agent string, l *leg.Leg) {
 }
 
 // leaveQueue is for a script that ends. An agent may have been kept for its caller.
-func (p *scripted) leaveQueue(s *step) {
+func (p *scripted) leaveQueue(s *step, left wiretime.Time) {
 	p.leaveCallback(s)
 	if l := s.leg(p.For); l != nil && p.Program.Caller != nil && s.Transfer == nil {
 		l.Session.EndTrial()
 	}
-	if visit, joined := p.Program.Caller.Visit(p.Target.Tenant, s.Now); joined {
+	if visit, joined := p.Program.Caller.Visit(p.Target.Tenant); joined {
+		i := len(s.Record.Queues)
 		s.Record.Queues = append(s.Record.Queues, visit)
+		s.date(left, func(at time.Time) {
+			if i < len(s.Record.Queues) { // A transfer may have taken it.
+				s.Record.Queues[i].WaitMS = p.Program.Caller.Waited(at).Milliseconds()
+			}
+		})
 		s.dispatch(notes.TenantOf(s.Directory, p.Target.Tenant), "")
+	}
+}
+
+// dateWait follows a step in which the caller has joined its line, or left that without an agent.
+func (p *scripted) dateWait(s *step) {
+	if caller := p.Program.Caller; caller != nil {
+		for _, t := range [...]*time.Time{&caller.Joined, &caller.Left} {
+			if t.Equal(s.Now) {
+				s.date(s.Departure(), func(at time.Time) { *t = at })
+			}
+		}
 	}
 }
 

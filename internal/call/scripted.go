@@ -12,6 +12,7 @@ import (
 	"stayline/internal/call/room"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -46,7 +47,7 @@ func (s *step) mayRunScripts() bool { return s.View.Level >= level.Two }
 
 // startScript has a program take a leg over. It follows any that the leg had, and gets the keys typed ahead for it.
 func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *dialler) {
-	next := &scripted{Script: script.New(s.ScriptSerial), Program: p, Since: s.Now, For: l.ID, Target: target, Hops: from.Hops, Diversions: from.Diversions, Location: from.Location}
+	next := &scripted{Script: script.New(s.ScriptSerial), Program: p, For: l.ID, Target: target, Hops: from.Hops, Diversions: from.Diversions, Location: from.Location}
 	caller := s.asCaller(l)
 	tenant, _ := s.Directory.Tenant(target.Tenant)
 	next.Alias, next.Transferor, next.Withheld, next.Music = caller.Alias, caller.Transferor, caller.Withheld && !caller.KeepsName, tenant.Music
@@ -59,17 +60,20 @@ func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *d
 		next.Script = last.Script
 		next.Restart()
 	}
+	s.date(s.Departure(), func(at time.Time) { next.Since = at })
 	s.Script, l.Session.RefusesChange = next, false
 	l.PresumeKeypad()
 	s.noteAnswering(l)
 }
 
-func (s *step) endScript() {
+func (s *step) endScript() { s.endScriptAt(s.Departure()) }
+
+func (s *step) endScriptAt(until wiretime.Time) {
 	if p := s.Script; p != nil {
-		p.leaveQueue(s)
+		p.leaveQueue(s, until)
 		p.stopSupervising(s)
-		s.share(p.Target.Tenant, p.Since, s.Now)
-		s.Record.Answer(p.Target.Tenant, s.Now.Sub(p.Since))
+		s.date(until, func(at time.Time) { s.share(p.Target.Tenant, p.Since, at) })
+		s.Record.Answer(p.Target.Tenant, max(0, until.Earliest().Sub(p.Since)))
 		s.ScriptSerial, s.Script, s.released = p.Serial, nil, append(s.released, p.Held()...)
 		s.Note(leg.Scripted)
 	}
@@ -152,6 +156,7 @@ func (s *step) settleScript() {
 		return
 	}
 	effects := p.Advance(p.world(s, l), p.Program.running())
+	p.dateWait(s)
 	s.NoteIf(effects.Save, leg.Scripted)
 	s.NoteIf(s.limits.mayCount(s.Now) && s.awaitsCount(l), leg.Admission)
 	if p.Answering && s.Transfer != nil {

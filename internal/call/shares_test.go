@@ -45,13 +45,15 @@ func TestOtherTenantPaysEachSecondOnceThroughAnAttendedTransfer(t *testing.T) {
 	}
 }
 
+func withNeighboursMailbox(f *directory.File) {
+	withNeighbour(f)
+	next := &f.Tenants[len(f.Tenants)-1]
+	next.Phones[0].Voicemail, next.Numbers[0].Destination = &directory.Voicemail{}, "voicemail:700"
+}
+
 func TestOtherTenantsMailboxIsBilledUntilTheByeCame(t *testing.T) {
 	scripted(t, func(w *world) {
-		w.provision(func(f *directory.File) {
-			withNeighbour(f)
-			next := &f.Tenants[len(f.Tenants)-1]
-			next.Phones[0].Voicemail, next.Numbers[0].Destination = &directory.Voicemail{}, "voicemail:700"
-		})
+		w.provision(withNeighboursMailbox)
 		customer, desk := w.connect(w.carrier("first"), reception, w.phone("100"))
 		w.wait(20 * time.Second)
 		desk.Transfer("3125550700")

@@ -39,13 +39,17 @@ func (c *call) newStep(env *Env) *step {
 	return s
 }
 
-func (c *call) begin(env *Env) *step {
+func (c *call) begin(env *Env, event Event) *step {
 	s := c.newStep(env)
 	c.unmade = nil
 	for _, l := range c.Legs {
 		l.Life.Sent(env.SentAt)
 	}
 	c.endLeft(env.SentAt)
+	s.settleDepartures(event)
+	if c.Hunt != nil {
+		c.Hunt.Sent(env.SentAt, env.Now)
+	}
 	faults{s}.withdrawLateTransfer()
 	return s
 }
@@ -53,7 +57,7 @@ func (c *call) begin(env *Env) *step {
 // Step notes what the event says, and then does whatever the call's state calls for. Since the second part
 // looks only at the state, it is the same for a new owner as for the old.
 func (c *call) Step(env *Env, event Event) Effects {
-	s := c.begin(env)
+	s := c.begin(env, event)
 	faults{s}.noteBegun(event)
 	faults{s}.allowForStall(event)
 	switch e := event.(type) {
@@ -82,6 +86,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 			s.occupyLate(l)
 		} else if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Left(e.Anchor) }); l != nil {
 			l.Audio.ReportOfFormer(s.On(l), e.Report)
+		} else if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Lost(e.Anchor) }); l != nil {
+			l.Life.ReportOfLostAnchor(e.Report)
 		}
 	case FlowFailed:
 		faults{s}.flowFailed(e)
@@ -266,7 +272,7 @@ func (s *step) endAt(why routing.Failure, at wiretime.Time) {
 	}
 	s.Ended = true
 	s.Note(leg.LegsChanged)
-	if s.noteEnd(why); at.Unsent() && s.Record.HungUpBy == hungUpByServer && s.Transfer == nil && !s.GaveAway && why != routing.Vanished {
+	if s.noteEnd(why); at.Unsent() && s.Record.HungUpBy == hungUpByServer && !s.GaveAway && why != routing.Vanished {
 		s.unsentEnd = at.Earliest()
 	}
 	for _, l := range s.Legs {
@@ -277,7 +283,7 @@ func (s *step) endAt(why routing.Failure, at wiretime.Time) {
 		s.leave(l)
 	}
 	s.Hunt, s.Transfer, s.Returned, s.Pickup, s.Until = nil, nil, nil, nil, time.Time{}
-	s.endScript()
+	s.endScriptAt(at)
 }
 
 // leave takes a leg out of the call and into its record.

@@ -239,7 +239,9 @@ func (s transfers) made(target *leg.Leg) {
 	s.keepUnmade()
 	s.Reversed = s.Reversed != (s.Pair[1] == s.Transfer.For) // The next pair begins with the transferee.
 	if s.Transfer.Stage() != transfer.Recalling {
+		i := len(s.Record.Transfers)
 		s.Record.Transfers = append(s.Record.Transfers, s.Transfer.Record(s.Now))
+		s.date(s.Departure(), func(at time.Time) { s.Record.Transfers[i].At = at.UTC() })
 		s.introduce(s.leg(s.Transfer.For), target)
 	}
 	s.notify(sipgo.StatusOK)
@@ -269,7 +271,7 @@ func (c *call) Seeks(machine Machine) bool {
 }
 
 func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
-	s, o := c.begin(env), machine.(*call).begin(env)
+	s, o := c.begin(env, nil), machine.(*call).begin(env, nil)
 	switch {
 	case s.Pickup != nil:
 		s.Pickup.join(s, o)
@@ -320,8 +322,9 @@ func (s transfers) join(o transfers) {
 		moves := l != replaced && l.State != leg.Clearing
 		if moves {
 			o.handWatchOver(l.ID, s.Record.ID)
-			o.shareLeg(l, s.Now)
-			l.Place.JoinedAt = s.Now
+			before := *l
+			o.date(o.Departure(), func(at time.Time) { o.shareLeg(&before, at) })
+			s.date(s.Departure(), func(at time.Time) { l.Place.JoinedAt = at })
 			s.takeStay(o.step, l)
 			s.takeLeg(l)
 		}
@@ -355,6 +358,7 @@ func (s transfers) join(o transfers) {
 	o.GaveAway = true
 	s.Note(leg.LegsChanged)
 	o.end(routing.Transferred, s.Now)
+	o.date(o.Departure(), func(at time.Time) { o.putOffEnd(s.Now, at) })
 }
 
 // mayGiveAway reports whether the leg is the transferor's, in a call that can be handed to the transferee.

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
 )
 
 func TestCallStartsWhenItsInviteArrives(t *testing.T) {
@@ -17,11 +20,20 @@ func TestCallStartsWhenItsInviteArrives(t *testing.T) {
 	})
 }
 
+// refusePulses leaves an end only the probes of every 30 s.
+func refusePulses(req *sipgo.Request) (status int, headers string) {
+	if req.Method == sipgo.OPTIONS || req.Method == sipgo.INFO {
+		return sipgo.StatusMethodNotAllowed, ""
+	}
+	return 0, ""
+}
+
 func TestDoubtEndsWhenThe481Arrives(t *testing.T) {
 	doubt := func(backlog time.Duration) (ms int64) {
 		scripted(t, func(w *world) {
 			desk := w.phone("100")
 			a, _ := w.connect(desk, outside, w.carrier("first"))
+			desk.OnRequest = refusePulses
 			a.Hold(true)
 			desk.silent = true
 			w.wait(5 * time.Second)
@@ -37,4 +49,23 @@ func TestDoubtEndsWhenThe481Arrives(t *testing.T) {
 	if prompt, late := doubt(0), doubt(10*time.Second); prompt == 0 || late != prompt {
 		t.Errorf("the doubt is %d ms, and %d ms if the 481 waits for its step", prompt, late)
 	}
+}
+
+func TestAWaitEndsWhenTheAgentsAnswerArrives(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.withQueue(directory.Queue{})
+		agent, joined := w.phone("101"), w.now
+		a := w.carrier("second").Dial(queueNumber)
+		w.wait(10 * time.Second)
+		w.hint("101")
+		b := w.rings(agent)
+		b.Answer()
+		waited := w.now.Sub(joined)
+		w.backlog = 3 * time.Second
+		w.wait(4 * time.Second)
+		w.backlog = 0
+		w.wait(10 * time.Second)
+		b.HangUp()
+		near(w, "the wait", w.recordOf(a).Queues[0].WaitMS, waited)
+	})
 }

@@ -256,6 +256,8 @@ func (w *world) Pace(_ string, now time.Time) time.Time {
 	return w.lastTurn
 }
 
+func (w *world) MayPulse(string, string, time.Time) bool { return false }
+
 func (w *world) Queued(_ string, now time.Time) bool { return w.lastTurn.After(now) }
 
 func (w *world) env() *call.Env {

@@ -57,6 +57,9 @@ type CallSummary struct {
 	// SavedUnder is the epoch of the last owner that ran the call and saved it. Trials counts the heirs since then that noted that they would run it.
 	SavedUnder ident.Epoch `cbor:"230,keyasint,omitempty" level:"1"`
 	Trials     uint8       `cbor:"231,keyasint,omitempty" level:"1"`
+	// AnsweredAt and Direction bill a call of which nothing else can be read.
+	AnsweredAt time.Time `cbor:"11,keyasint,omitzero" level:"3"`
+	Direction  string    `cbor:"12,keyasint,omitempty" level:"3"`
 }
 
 // For returns the call as one tenant sees it, or false if that has no part in it.

@@ -357,11 +357,7 @@ func (j *judge) mutedUnasked(e *end) bool {
 func (j *judge) knownLeaving(e *end, record records.Record) span {
 	left := j.leaving(e, record)
 	if !j.wentUnseen(e) {
-		known := j.knownUntil(e, left.from)
-		if j.passesForUnseen(e) {
-			known = min(known, max(j.lastProof(e), known-probedWithin))
-		}
-		return span{known, left.to}
+		return span{j.knownUntil(e, left.from), left.to}
 	}
 	known := span{min(left.from, max(j.lastProof(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
 	if j.readLater(e) {
@@ -371,15 +367,6 @@ func (j *judge) knownLeaving(e *end, record records.Record) span {
 		known.from -= 3 * txn.T1
 	}
 	return known
-}
-
-// passesForUnseen reports whether the cluster has the same of an end as of one that went unseen: it was silent, could not be
-// asked each second, and a fault took the BYE or the response with which it left.
-func (j *judge) passesForUnseen(e *end) bool {
-	trouble, found := j.troubleAt(e, e.left()+j.timeToSave(e, e.left()))
-	pulsed := e.party != e.party.stage.carrier && !e.party.Quirks.IgnoresOptions && (e.party.stream != nil || j.world.plan.Fixed)
-	kept := func(r reading) bool { return !r.by.stoppedBy(min(trouble.to, j.world.now-listenEvery)) }
-	return found && (e.holding || e.muted) && !pulsed && !slices.ContainsFunc(j.readings[readingKey{e.DialogID(), "BYE"}], kept)
 }
 
 // knownUntil returns the time up to which the cluster can know that an end was in its call, which it left at the given time.

@@ -29,6 +29,7 @@ type stream struct {
 	gaps         []span        // From the last fault before a connection was lost until it had registered on another.
 	registeredAt time.Duration // On the current connection; zero until then.
 	waiting      [][]byte
+	stalled      bool // The network loses all that the phone sends.
 }
 
 // connection is between a phone and one incarnation, and dies with it unless it has moved.
@@ -111,6 +112,9 @@ func (c *connection) transmit(wait time.Duration) {
 
 // flush sends what is unacknowledged. A holder behind a shut gate still reads the first segment.
 func (c *connection) flush() {
+	if c.stalled {
+		return
+	}
 	in, answering, arriving := c.holder, c.answering(), 0
 	switch known := in.connections[c.flow] == c; {
 	case c.current != c || len(c.unacknowledged) == 0 || answering != nil && answering == c.packedBy:

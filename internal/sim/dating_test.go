@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 )
 
@@ -328,10 +327,8 @@ func TestByeThatIsDatedAtAThawIsNotTakenForTheFirstCopy(t *testing.T) {
 // One that had hung up in the fault would have found its connection dead, and made another.
 func TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault(t *testing.T) {
 	tell(t, func(s *stage) {
-		s.bob.stream = &stream{party: s.bob, patient: true, port: 40000}
-		s.bob.Flows, s.world.street.streams = []ua.Flow{s.bob.stream}, append(s.world.street.streams, s.bob.stream)
-		s.bob.stream.connect()
-		s.bob.Quirks.IgnoresOptions = true // Or it would be missed before the fault.
+		s.connectPatiently(s.bob)
+		s.bob.Quirks.IgnoresOptions, s.bob.ignoresPulses = true, true // Or it would be missed before the fault.
 		s.pause(time.Second)
 		caller, callee := s.call(s.bob, alice, s.alice)
 		s.hold(caller, callee, true)

@@ -80,3 +80,77 @@ func (s *stage) hangUpSlowly(e, other *end) {
 		s.broken("%v is not cleared", other)
 	}
 }
+
+// The BYE's copy comes after the end's 481, and waits behind other messages until the time for it has passed.
+func TestAByeThatWaitsForASlowSaveStillCounts(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		s.alice.ignoresPulses = true
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(caller, callee, true)
+		s.pause(10 * time.Second)
+		s.slowDisks(9 * time.Second)
+		w.street.dropped = "BYE sip:call@"
+		w.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		caller.HangUp(trace.HungUp)
+		s.pause(7 * time.Second)
+		w.street.dropped = ""
+		s.expectBill(caller, caller, billingError)
+	})
+}
+
+func TestATransferIsDatedFromWhenItsSaveWasDone(t *testing.T) {
+	tellEach(t, Plan{}, []bool{false, true}, func(s *stage, attended bool) {
+		caller, callee := s.call(s.carrier, alice, s.alice)
+		s.hold(callee, caller, true)
+		var consulting, target *end
+		if attended {
+			consulting, target = s.call(s.alice, bob, s.bob)
+			s.slowDisks(2 * time.Second)
+			callee.Refer(bob, consulting.Leg)
+		} else {
+			callee.Refer(bob, nil)
+			target = s.mustRing(caller, s.bob)
+			s.slowDisks(2 * time.Second)
+			target.Answer()
+		}
+		s.await(patience, func() bool { return s.hears(caller, target) })
+		made := epoch.Add(s.world.now)
+		s.hangUpSlowly(caller, target)
+		s.await(patience, func() bool { return s.recordOf(caller) != nil && (!attended || s.recordOf(consulting) != nil) })
+		times := []time.Time{s.recordOf(caller).Transfers[0].At}
+		if attended {
+			times = append(times, s.recordOf(consulting).EndedAt)
+		}
+		for _, at := range times {
+			if off := at.Sub(made); off.Abs() > 100*time.Millisecond {
+				s.broken("the record's time is %v off", off)
+			}
+		}
+	})
+}
+
+func TestACallThatWeEndWhileItAwaitsATransferLastsUntilOurBye(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.carrier, alice, s.alice)
+		callee.Refer(bob, nil)
+		s.mustRing(caller, s.bob)
+		s.pause(time.Second)
+		s.slowDisks(1100 * time.Millisecond)
+		s.owner().server.HangUp(s.owned().ID)
+		s.expectBill(caller, caller, 200*time.Millisecond)
+	})
+}
+
+func TestSlowSavesTakeNothingFromARingTime(t *testing.T) {
+	replaySeeds(t, drawLoans, map[string][]uint64{"a group's last member rang for 0.2 s": {5697, 97000293}})
+	tell(t, func(s *stage) {
+		caller := s.dial(s.alice, hunt)
+		s.mustRing(caller, s.bob)
+		s.slowDisks(800 * time.Millisecond)
+		last := s.mustRing(caller, s.carol)
+		if s.await(patience, last.Over); last.End.Ended.Sub(last.Invited) < time.Second+s.world.store.saveTime {
+			s.broken("%v rang for %v, with the save of its CANCEL", last, last.End.Ended.Sub(last.Invited))
+		}
+	})
+}

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"stayline/internal/lab/trace"
+	"stayline/internal/sip/txn"
 )
 
 // hangUpUnheard has a silent end hang up while the network loses its BYE for the given time.
 func (s *stage) hangUpUnheard(lost time.Duration) (caller, callee *end) {
 	caller, callee = s.heldByCallee()
 	s.pause(10 * time.Second)
-	s.world.street.dropped = "BYE "
+	s.world.street.dropped = "BYE sip:call@"
 	callee.HangUp(trace.HungUp)
 	s.pause(lost)
 	s.world.street.dropped = ""
@@ -21,6 +22,7 @@ func (s *stage) hangUpUnheard(lost time.Duration) (caller, callee *end) {
 
 func TestASilentEndIsNotBilledForTheLostCopiesOfItsBye(t *testing.T) {
 	tellEach(t, Plan{}, []time.Duration{200 * time.Millisecond, time.Second, 3 * time.Second}, func(s *stage, lost time.Duration) {
+		s.bob.ignoresPulses = true
 		caller, callee := s.hangUpUnheard(lost)
 		s.expectBill(caller, callee, 100*time.Millisecond)
 		// The third copy looks like a slower timer's first, and the fourth like every later one.
@@ -30,8 +32,25 @@ func TestASilentEndIsNotBilledForTheLostCopiesOfItsBye(t *testing.T) {
 	})
 }
 
+func TestPulsesDateAByeWhoseFirstCopiesAreLost(t *testing.T) {
+	for _, byInfo := range []bool{false, true} {
+		tellEach(t, Plan{}, []time.Duration{200 * time.Millisecond, time.Second, 3 * time.Second}, func(s *stage, lost time.Duration) {
+			s.bob.Quirks.IgnoresOptions = byInfo
+			caller, callee := s.hangUpUnheard(lost)
+			within := 100 * time.Millisecond
+			if lost < txn.T1 { // The second copy may come before the next pulse.
+				within += txn.T1
+			}
+			if s.expectBill(caller, callee, within); s.recordOf(caller).DoubtMS > 0 {
+				s.broken("the bill has a doubt")
+			}
+		})
+	}
+}
+
 func TestAnHeirDatesTheByeWhoseCopyItsOwnerWaitedFor(t *testing.T) {
 	tell(t, func(s *stage) {
+		s.bob.ignoresPulses = true
 		caller, callee := s.hangUpUnheard(time.Second)
 		s.pause(time.Second)
 		s.world.faults.strike(Fault{Kind: Crash}, s.world.routes[s.alice.server.Addr()].node)

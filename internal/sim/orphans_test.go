@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -54,6 +55,30 @@ func TestCallWhoseClaimSeemsToFailGoesOn(t *testing.T) {
 		s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
 		s.talk(caller, callee)
 		s.hangUp(caller, callee)
+	})
+}
+
+func TestCallWithAnUnreadableFieldIsBilledAndItsEndsAreCleared(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		w.foreseen = "is unreadable"
+		caller, callee := s.call(s.alice, outside, s.carrier)
+		s.pause(10 * time.Second)
+		w.store.spoil = func(commands []any, apply func(bool) []byte) []byte {
+			result := apply(true)
+			if _, claims := commands[0].(*ledger.Claim); claims { // A text of the value becomes a list of as many numbers.
+				return bytes.Replace(result, []byte("\x68outbound"), append([]byte{0x88}, make([]byte, 8)...), 1)
+			}
+			return result
+		}
+		w.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		if !s.await(silenceLimit, func() bool { return caller.Over() && callee.Over() }) {
+			s.broken("the ends are not cleared")
+		}
+		s.expectBill(caller, caller, billingError)
+		if r := s.record(); r.Cause != "server_lost" || r.Direction != "outbound" || len(r.Legs) != 2 {
+			s.broken("the record is %+v", r)
+		}
 	})
 }
 

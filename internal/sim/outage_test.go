@@ -24,7 +24,7 @@ func tell(t *testing.T, story func(*stage)) {
 	tellIn(t, Plan{}, story)
 }
 
-func tellIn(t *testing.T, plan Plan, story func(*stage)) Outcome {
+func tellIn(t *testing.T, plan Plan, story func(*stage)) {
 	t.Helper()
 	plan.Servers, plan.Separate, plan.Lease, plan.Calls = 4, true, cmp.Or(plan.Lease, lease.Cautious), []string{t.Name()}
 	stories[t.Name()] = story
@@ -33,7 +33,6 @@ func tellIn(t *testing.T, plan Plan, story func(*stage)) Outcome {
 	if outcome.Broken != nil || outcome.Told != 1 {
 		t.Errorf("%+v", outcome)
 	}
-	return outcome
 }
 
 // tellEach tells the story once for each case.

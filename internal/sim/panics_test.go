@@ -75,6 +75,17 @@ func TestPlantedPanicEndsOnlyItsCall(t *testing.T) {
 	})
 }
 
+func TestPlantedPanicInEveryRemedyStillBillsAndClearsTheCall(t *testing.T) {
+	tell(t, func(s *stage) {
+		defer unplant()
+		caller, callee := s.call(s.alice, outside, s.carrier)
+		s.pause(3 * time.Second)
+		s.plant(func(string, any) bool { return true })
+		caller.Hold(true, func(int) {})
+		s.expectEnded(caller, callee)
+	})
+}
+
 func TestPlantedPanicInEveryAdoptionEndsTheCall(t *testing.T) {
 	tellEach(t, Plan{}, []FaultKind{Crash, Drain}, func(s *stage, kind FaultKind) {
 		defer unplant()

@@ -32,14 +32,17 @@ func eachCut(t *testing.T, story func(s *stage, cut func(...*node))) {
 
 func (s *stage) nodeOf(e *end) *node { return s.world.routes[e.anchor.Addr()].node }
 
+// cutFrom reports whether an end does not hear the other.
+func (s *stage) cutFrom(e, other *end) bool {
+	f := s.world.faults
+	return !s.hears(e, other) || slices.Contains(f.unheard, s.nodeOf(e)) || slices.Contains(f.unhearing, s.nodeOf(other))
+}
+
 // talkFor fails if the two do not hear each other for as long as the limit.
 func (s *stage) talkFor(length, limit time.Duration, a, b *end) {
 	w := s.world
-	silent := func(e, other *end) bool {
-		return !s.hears(e, other) || slices.Contains(w.faults.unheard, s.nodeOf(e)) || slices.Contains(w.faults.unhearing, s.nodeOf(other))
-	}
 	for heardAt, until := w.now, w.now+length; w.now < until; s.wait() {
-		if !silent(a, b) && !silent(b, a) {
+		if !s.cutFrom(a, b) && !s.cutFrom(b, a) {
 			heardAt = w.now
 		} else if w.now-heardAt > limit {
 			s.broken("the call has been silent since %v", heardAt)

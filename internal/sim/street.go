@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/internal/call"
@@ -47,6 +48,7 @@ type party struct {
 	offered         []*end           // Incoming calls that the story has not taken up.
 	unregistered    bool             // A carrier's only contact has been removed at some time.
 	heardFrom       netip.Addr       // The source of the last message that it took.
+	ignoresPulses   bool             // It answers neither OPTIONS nor INFO in a dialog.
 	rtt             time.Duration
 	stream          *stream  // Nil unless it uses TCP.
 	console         *console // Nil unless a story gives it one.
@@ -257,6 +259,7 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 	case err != nil:
 		p.stage.world.fail("a server's message does not parse: %v", err)
 	case p.console != nil && p.console.takes(data, from):
+	case p.ignoresPulses && message.Status == 0 && slices.Contains([]string{"OPTIONS", "INFO"}, message.Method) && strings.Contains(message.Header("To"), "tag="):
 	case message.Method == "REGISTER" && message.Status == 0:
 		p.server = from
 		p.unregistered = p.unregistered || message.Expiry(message.Contacts()[0], 1) == 0 && len(message.Contacts()) == 1

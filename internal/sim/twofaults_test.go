@@ -59,28 +59,20 @@ func TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter(t *testing.T) {
 	}
 }
 
-// The two runs differ only in when the end goes, and every packet and write is the same in both. So no bill can be within
-// a second of both times, and the judge wants the earlier.
-func TestServersCannotTellWhenASilentEndWentWithoutABye(t *testing.T) {
-	for _, kind := range []FaultKind{Crash, Drain, NoMajority, PowerCut} {
-		t.Run(string(kind), func(t *testing.T) {
-			digest := func(early bool) uint64 {
-				return tellIn(t, Plan{}, func(s *stage) {
-					caller, callee := s.call(s.alice, bob, s.bob)
-					s.hold(callee, caller, true)
-					if s.pause(100 * time.Millisecond); early {
-						callee.Drop(trace.HungUp)
-					}
-					s.pause(10 * time.Second)
-					if s.world.faults.strike(Fault{Kind: kind, For: 5 * time.Second}, s.owner().node); !early {
-						callee.Drop(trace.HungUp)
-					}
-					s.await(2*time.Minute, caller.Over)
-				}).Digest
+// Only its pulses tell an end that goes in a fault from one that had gone before.
+func TestServersCanTellWhenASilentEndWentWithoutABye(t *testing.T) {
+	for _, early := range []bool{true, false} {
+		tellEach(t, Plan{}, []FaultKind{Crash, Drain, NoMajority, PowerCut}, func(s *stage, kind FaultKind) {
+			caller, callee := s.heldByCallee()
+			owner := s.owner().node
+			if s.pause(100 * time.Millisecond); early {
+				callee.Drop(trace.HungUp)
 			}
-			if digest(true) != digest(false) {
-				t.Error("the servers had something to go by")
+			s.pause(10 * time.Second)
+			if s.world.faults.strike(Fault{Kind: kind, For: 5 * time.Second}, owner); !early {
+				callee.Drop(trace.HungUp)
 			}
+			s.expectBill(caller, callee, billingError)
 		})
 	}
 }

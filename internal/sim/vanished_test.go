@@ -20,6 +20,7 @@ func TestSilentEndWithoutAPulseThatVanishesIsNotBilledUntilALaterFault(t *testin
 		if s.bob.Quirks.IgnoresOptions = m.who == "reticent phone"; m.who == "carrier" {
 			from = s.carrier
 		}
+		from.ignoresPulses = true
 		caller, callee := s.call(from, alice, s.alice)
 		s.hold(caller, callee, true)
 		caller.Drop(trace.HungUp)
@@ -37,6 +38,22 @@ func TestSilentEndWithoutAPulseThatVanishesIsNotBilledUntilALaterFault(t *testin
 			callee.HangUp(trace.HungUp)
 		}
 		s.expectBill(caller, caller, 200*time.Millisecond)
+	})
+}
+
+// The outage outlasts every copy of the BYE.
+func TestAnySilentEndThatHangsUpInALongOutageIsBilledUntilThat(t *testing.T) {
+	tellEach(t, Plan{}, []string{"carrier", "phone", "reticent phone"}, func(s *stage, who string) {
+		from := s.bob
+		if s.bob.Quirks.IgnoresOptions = who == "reticent phone"; who == "carrier" {
+			from = s.carrier
+		}
+		caller, callee := s.call(from, alice, s.alice)
+		s.hold(caller, callee, true)
+		s.pause(20 * time.Second)
+		s.world.faults.strike(Fault{Kind: PowerCut, For: 40 * time.Second}, s.owner().node)
+		caller.HangUp(trace.HungUp)
+		s.expectBill(caller, caller, billingError)
 	})
 }
 

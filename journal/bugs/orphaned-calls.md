@@ -10,10 +10,10 @@
 
 - The save of an admitted call is tried until the ledger answers it.
 - After any other failure the server asks who owns the call. If that is itself and it does not run the call, it fences itself in the ledger, and heirs take all its calls.
-- A call whose value is unreadable is ended with a record made from its ownership record, with the cause `server_lost` and no bill.
+- A call whose value is unreadable is ended with a record made from its ownership record, with the cause `server_lost`. It [is billed, and its ends are told](written-off-call-billed-nothing.md).
 
 **Test.** `TestCallWhoseSaveFailsGoesOn` and the three others in `internal/sim/orphans_test.go`.
 
-**Cost.** A result that is lost costs a takeover of the whole server. The ends of an unreadable call get no BYE, since their dialogs are in that value.
+**Cost.** A result that is lost costs a takeover of the whole server.
 
 **Guessed wrongly.** The first fix had the server read the one call back and claim it again. Only a claim returns a call's value, and a new command would not give one result on old and new members. Nor can a server fence itself in the root store, since each of its writes also renews its writer's key.

@@ -68,7 +68,7 @@ Three things went wrong on the way.
 | Silent seed 424 was billed until its 481, because a fault came while the bill was open. | A 481 from an end in touch ends the presumption. |
 | Two stories in which the owner dies as our BYE reaches a holder were 0.7 and 1.5 s short. | The holder gets OPTIONS first, and its answer is saved. Both stories are unchanged. |
 
-The simulation's judge no longer allows a vanished end to be billed until a later fault or move. It also no longer demands a bill until the fault for the twin of such an end: one that is silent, can have no pulse, and whose BYE no surviving server read. The proof above shows that no system meets both demands. The judges of the lab and the audit are unchanged.
+The simulation's judge no longer allows a vanished end to be billed until a later fault or move. It also no longer demands a bill until the fault for the twin of such an end: one that is silent, can have no pulse, and whose BYE no surviving server read. The proof above shows that no system meets both demands. The judges of the lab and the audit are unchanged. That allowance [has since been removed](silent-end-without-a-pulse-billed-short.md).
 
 **Cost.** A carrier that holds, or a phone without a pulse, is billed up to 30 s short if it hangs up in a fault that loses every copy of its BYE. A held call has one more save every 30 s. Our BYE to such an end leaves a round trip and a save later, or 0.3 s later if it ignores OPTIONS.
 

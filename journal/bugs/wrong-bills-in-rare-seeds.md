@@ -144,3 +144,13 @@ These two are fixed, and `TestHeirBillsFromWhatWasKeptOrSaved` plays them.
 |---|---|---|
 | Silent 95000042, 1.2 s short | A lost pulse was saved with the re-INVITE that followed it, and the answer to that only later. This came with [the shorter bill](vanished-end-on-a-connection-billed-to-a-fault.md#the-shorter-bill). | That answer is saved at once. |
 | Silent 97000200, 98000643 and 98000718, up to 1.14 s more than could be known | An end vanished between its last pulse and a fault, and was billed until the fault. | Without a BYE it is billed half a pulse less, 0.35 s. A bound at its last answer changed nothing, since an heir lacks that. |
+
+### How the three were fixed
+
+`TestSeedsThatHadImpreciseBills` now plays them, with the judge unchanged.
+
+| Seed | Change |
+|---|---|
+| Drain 91000942, and the caller of office 95000331 | A caller whose first sign comes 1.25 to 1.75 s after the 200 may have had any of three copies. It is billed from 0.875 s, which is within a second of each. The start used to be up to 1.5 s late, with no doubt unless there was a fault. |
+| The callee of office 95000331 | Likewise, a callee that answered within a known 1.6 s is billed from 0.9 s into that, if its bill then needs no doubt. |
+| Answered 95000557 | The old anchor had reported the caller's audio, but the owner threw away the reports of anchors that it had removed. That is why the earlier attempt changed nothing. They now reach the call, and can date its answer. |

@@ -17,6 +17,8 @@ func TestPlantedPanicsInTheSimulation(t *testing.T) {
 	planted := overlay(t, []cut{
 		{"call/call.go", `import \(`, importPlanted},
 		{"call/call.go", `func \(c \*call\) ([A-Z]\w+)\([^{]*\{`, `$0 planted.At("$1", c.Record.ID);`},
+		{"call/broken.go", `import \(`, importPlanted},
+		{"call/broken.go", `func \(c \*call\) Abandon\(.*\{`, `$0 planted.At("Abandon", c.Record.ID);`},
 		{"call/step.go", `import \(`, importPlanted},
 		{"call/step.go", `func \(c \*call\) Step\(.*\{`, `$0 planted.At("Step", c.Record.ID, event);`},
 	})

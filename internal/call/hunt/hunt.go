@@ -113,7 +113,8 @@ type Branch struct {
 	// resumeAt ends the wait of Postpone, which was first called at postponed.
 	resumeAt, postponed time.Time
 	// stuck says that all the hosts of an emergency service are overdue.
-	stuck bool
+	stuck  bool
+	unrung unrung
 }
 
 // Found ends the branch's lookup. The flows are those of a URI's host.
@@ -317,7 +318,7 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 		ring = path[0].Target.Ring
 	}
 	if ring > 0 {
-		b.Until = w.Now.Add(ring)
+		b.Until, b.unrung.steppedAt = w.Now.Add(ring), w.Now
 	}
 	if b.Failure.Status != 0 {
 		b.Next = exhausted

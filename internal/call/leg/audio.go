@@ -48,9 +48,13 @@ type Audio struct {
 	Conversion *media.Mix `cbor:"150,keyasint,omitempty" level:"2"`
 	Former     former     `cbor:"120,keyasint,omitzero" level:"2"`
 
-	allocateAt time.Time // When to ask for an anchor again.
-	refusedAt  time.Time // When one was first refused.
+	allocateAt time.Time      // When to ask for an anchor again.
+	refusedAt  time.Time      // When one was first refused.
+	lost       netip.AddrPort // The last one that was given up with its address.
 }
+
+// Lost reports whether the end had the anchor until its address went out of service.
+func (a *Audio) Lost(anchor netip.AddrPort) bool { return a.lost == anchor }
 
 // Uses reports whether the anchor is one of the end's.
 func (a *Audio) Uses(anchor netip.AddrPort) bool { return a.Anchor == anchor || a.Onward == anchor }
@@ -200,6 +204,7 @@ func (a *Audio) moveOnward(s Side, offer sdp.Description) bool {
 
 // hurryOnward replaces an anchor that is gone by the onward one, if there is one, since the end may be sending there already.
 func (a *Audio) hurryOnward() {
+	a.lost = a.Anchor
 	a.moveTo(a.Onward)
 	a.AskAgain()
 }

@@ -34,7 +34,8 @@ func (l *Leg) ringCheckAt() time.Time {
 // settleProbe asks the end whether it is there, when it is out of touch or has given no sign for too long.
 func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
-	s.Life.AllowPulses(s.IsPhone() && !s.Faxing() && s.Recovery().mayGoUnheard()) // A carrier may hold thousands of calls.
+	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
+	s.Life.AllowPulses(!sparing && !s.Faxing() && (s.Trunk == "" || s.State == Up && s.Life.Silent() && s.Trunks.MayPulse(s.Trunk, s.LocalTag, s.Now)))
 	if s.Life.Tick(s.Now); txn.Due(s.Life.GoneAt(), s.Now) {
 		if s.Life.Spoke(); s.State == Up { // One that stays has its time anew.
 			s.unanswered()
@@ -43,7 +44,6 @@ func (s Presence) settleProbe() {
 	if s.probeAt = (time.Time{}); s.State != Up || s.Unconfirmed() || !s.mayProbe() {
 		return
 	}
-	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
 	switch due := s.Life.NextProbe(sparing); {
 	case due.After(s.Now):
 		s.probeAt = due
@@ -55,6 +55,8 @@ func (s Presence) settleProbe() {
 	case (s.Trunk == "" || !s.Trunks.Queued(s.Trunk, s.Now)) && s.Life.Probe(sparing) && !s.Reinvite.Wanted: // More turns would hold up a takeover's.
 		s.offers().want(0)
 		s.offers().settle()
+	case s.Life.PulsesByInfo():
+		s.Queue.Add(sipgo.INFO, txn.Content{})
 	default:
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
 		if anchor := s.Audio.Anchor; s.Life.Touch() != liveness.InTouch && s.View.Reachable(anchor.Addr()) && !slices.Contains(s.Reports, anchor) {

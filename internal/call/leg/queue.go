@@ -187,6 +187,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	case r.Method == sipgo.OPTIONS:
 		s.Presence().probed(res)
 	case r.probes(s.Leg) && !res.IsSuccess():
+		s.Life.InfoRefused(r.Seq, dialogFailed(res.StatusCode), s.Arrived)
 		s.Presence().insist()
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
@@ -208,7 +209,9 @@ func (q *Queue) tick(s Side) {
 	}
 	switch r.Tick(s.Now) {
 	case txn.Resend:
-		if r.probes(s.Leg) {
+		if r.probes(s.Leg) && s.datagrams() && s.Life.RepeatsPulse(r.Seq) {
+			r.Next = s.Now.Add(txn.T1)
+		} else if r.probes(s.Leg) {
 			q.pop()
 			s.Presence().insist()
 			return

@@ -81,6 +81,8 @@ type Trunks interface {
 	Pace(trunk string, now time.Time) time.Time
 	// Queued reports whether a turn that has been taken is still to come.
 	Queued(trunk string, now time.Time) bool
+	// MayPulse reports whether a silent dialog has one of the trunk's few places for frequent probes. It keeps that by asking.
+	MayPulse(trunk, dialog string, now time.Time) bool
 }
 
 // Allocation asks for an anchor on the holder of Near, or on the owner if Near is unset or unreachable.

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"stayline/internal/call/wiretime"
+	"stayline/internal/media"
 	"stayline/internal/sip/txn"
 )
 
 const (
 	// answerTrip is the longest round trip that leaves a call's answer as it was given.
 	answerTrip = 250 * time.Millisecond
+	// unknownCopy is how late the ACK for the third copy of a 200 may come.
+	unknownCopy = thirdCopy + answerTrip
 	// strayTime is how long the network may keep a datagram.
 	strayTime = time.Second
 	// longestHoldUp is how long a server or a link may hold a 200 back without the call's hearing of a fault.
@@ -34,8 +37,8 @@ type Answer struct {
 	undated   bool     // Given is when the call took a callee's 200, and not yet when that arrived.
 	unsent    bool     // The 200 may be waiting for the store.
 	witnessed bool     // An anchor that was listening from Given on had the caller's first packet.
-	// inheritedAt is when this owner took the call over. The last may have been lost before the 200 had left.
-	inheritedAt time.Time
+	// inheritedAt is when this owner's first copy of the 200 left. The last may have been lost before its own had.
+	inheritedAt wiretime.Time
 	ackedAt     time.Time // When the first message came that shows it.
 	// byEarlyMedia says that this owner had the first sign, and that it was the audio of a caller with early media.
 	byEarlyMedia bool
@@ -49,7 +52,28 @@ func (e *Evidence) Confirmed() bool { return !e.Answer.Shown.IsZero() }
 
 // Start returns the time from which an answered end is billed.
 func (e *Evidence) Start() time.Time {
+	if e.answerRepeated() {
+		return e.Answer.Given.Add(unknownCopy / 2)
+	}
+	return e.latestStart()
+}
+
+func (e *Evidence) latestStart() time.Time {
 	return txn.Latest(e.Answer.Given, e.answerShown().Add(-answerTrip))
+}
+
+// answerRepeated reports whether a caller may have had any of the first three copies of its 200, and nothing says which. The
+// middle is then within Precision of each, where the last is not.
+func (e *Evidence) answerRepeated() bool {
+	took := e.answerShown().Sub(e.Answer.Given)
+	return !e.Answer.witnessed && took > Precision+answerTrip && took < unknownCopy
+}
+
+// ReportOfLostAnchor takes a late report of an anchor that the end has been moved from.
+func (e *Evidence) ReportOfLostAnchor(r media.Report) {
+	if first := hearingOf(r).first; r.Heard && e.Answered() && !e.Answer.EarlyMedia && first.After(e.Answer.Given) {
+		lower(&e.Answer.Shown, first)
+	}
 }
 
 // answerShown prefers a caller's ACK to its early media if the 200 left just as a fault ended, and so may have lost copies.
@@ -132,12 +156,16 @@ func (e *Evidence) CallerAnswered(now time.Time, earlyMedia bool) {
 }
 
 // InheritAnswer notes that an heir repeats the 200, if the end is a caller that has not acknowledged it.
-func (e *Evidence) InheritAnswer(now time.Time) { e.Answer.inheritedAt = now }
+func (e *Evidence) InheritAnswer(now time.Time) { e.Answer.inheritedAt = wiretime.Departure(now) }
 
 // Sent says when the messages of the call's last step left, which they did only once the store had taken that step.
 func (w *Watch) Sent(at time.Time) {
 	if a := &w.Answer; a.unsent {
 		a.Given, a.unsent, w.Seen = txn.Latest(a.Given, at), false, txn.Latest(w.Seen, at)
+	}
+	w.Answer.inheritedAt, w.pulse.pending = w.Answer.inheritedAt.Sent(at), w.pulse.pending.Sent(at)
+	if q := w.inquiry; q != nil && txn.Due(q.steppedAt, at.Add(-txn.T1)) {
+		q.readBy = at.Add(closeEnough)
 	}
 	if q := w.inquiry; q != nil && !q.untoldAt.IsZero() {
 		if at.Sub(q.untoldAt) > answerTrip { // The end stays in its dialog until it has our BYE.
@@ -180,7 +208,7 @@ func (e *Evidence) heard(h hearing) {
 		e.Answer.witnessed = e.Answer.witnessed || h.witnessed(e.Answer.Given) && !replaced
 	}
 	if e.Answer.EarlyMedia && !e.Answer.witnessed {
-		raise(&first, e.Answer.inheritedAt)
+		raise(&first, e.Answer.inheritedAt.Earliest())
 	}
 	if e.Answered() && !h.last.Before(first) && h.last.After(e.Answer.Given) {
 		e.Answer.byEarlyMedia = e.Answer.byEarlyMedia || e.Answer.EarlyMedia && !e.Confirmed()
@@ -196,7 +224,7 @@ func (e *Evidence) startInDoubt() bool {
 
 // start allows for a callee's first 200, or a caller's first sign, that a fault may have lost.
 func (e *Evidence) start() Moment {
-	m := Exactly(e.Start())
+	m := Moment{e.Start(), e.Start(), e.latestStart()}
 	if txn.Latest(e.Back(), e.audio.latest.since, e.audio.lapses.end()).After(e.Answer.Given) && !e.Answer.witnessed {
 		m.Earliest = e.Answer.Given
 	}

@@ -60,6 +60,12 @@ func (e *Evidence) Bill() Bill {
 			b.End.Latest = b.Start.At
 		}
 	}
+	// A callee's 200 may have been any of its first three copies. A start between those is right to Precision for each.
+	if between := b; e.Answer.Delay > Precision && e.Answer.Delay < thirdCopy+closeEnough {
+		if between.Start.At = b.Start.Earliest.Add(Precision - closeEnough); between.Doubt() == 0 {
+			return between
+		}
+	}
 	return b
 }
 
@@ -133,7 +139,7 @@ func (e *Evidence) presumed() time.Time {
 
 // lostWithBye is lost, with what a late BYE adds to it.
 func (e *Evidence) lostWithBye() loss {
-	if a := e.bye.first(); a != nil && !e.datesBye(a) {
+	if a := e.bye.first(); a != nil && !e.datesBye(a) && e.betweenPulses(a).IsZero() {
 		return e.lost().or(e.lostBefore(a))
 	}
 	return e.lost()

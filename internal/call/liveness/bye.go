@@ -70,6 +70,10 @@ type bye struct {
 	takenAt time.Time
 	// disownedAt is when the end was found to know no dialog.
 	disownedAt time.Time
+	// missedAt is when it last answered a pulse with 481. Unlike the others, it rises.
+	missedAt time.Time
+	// overtook is when a pulse left whose answer the BYE came before.
+	overtook time.Time
 	// stalledAt is when a probe was made that had no response until the end left. Its connection may have stalled.
 	stalledAt time.Time
 	// prompt says that an earlier owner found that no fault had delayed the first copy.
@@ -106,6 +110,8 @@ func (e *Evidence) datesBye(a *Arrival) bool {
 func (e *Evidence) hungUpAt() time.Time {
 	switch a := e.bye.first(); {
 	case a == nil:
+	case !e.betweenPulses(a).IsZero():
+		return e.betweenPulses(a)
 	case e.datesBye(a):
 		return e.sentBy(a)
 	case e.countsCopies(a):

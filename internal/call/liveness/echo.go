@@ -59,13 +59,15 @@ func (w *Watch) Probed(seq uint32, echo Echo, due bool, came wiretime.Time) (rei
 		b.advance(clearing)
 	case b != nil:
 	case echo == Unknown || echo == Unreached:
-		w.Insist()
+		if w.Insist(); seq == w.pulse.seq {
+			w.miss(came)
+		}
 		return true
 	case there || echo == Accepted && (w.Touch() == InTouch || w.Touch() == Interrupted && !w.Missing() && !due), spared && !q.at.Before(copiesOver):
 		q.answered = true
 		w.cross(q.at)
 	case seq == w.pulse.seq && w.Touch() == InTouch: // It refuses OPTIONS, and so gains nothing from more.
-		w.pulse.replies = false
+		w.pulse.fail()
 	case spared:
 		w.probes.againAt, w.probes.openAt = copiesOver, q.at
 	default:

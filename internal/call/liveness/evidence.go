@@ -196,6 +196,14 @@ func (e *Evidence) BrokeOff(o Outage) bool {
 	return o.From.Sub(e.audio.brokeAt) < closeEnough && e.audio.brokeAt.Before(o.To)
 }
 
+// SilenceIn leaves out of an outage the time in which the end's audio still came.
+func (e *Evidence) SilenceIn(o Outage) Outage {
+	if stop := txn.Latest(e.audio.brokeAt, e.audio.stoppedAt()); stop.Before(o.To) && !e.audio.pausedAt.After(o.From) {
+		raise(&o.From, stop)
+	}
+	return o
+}
+
 // MayHaveSent reports whether the end's audio may have gone on through the outage.
 func (e *Evidence) MayHaveSent(o Outage) bool {
 	return e.audio.flowing() || e.audio.lastAt.After(o.From)

@@ -55,6 +55,8 @@ type inquiry struct {
 	cleared bool
 	// untoldAt is the time of the last step, if our BYE had not left before that.
 	untoldAt time.Time
+	// steppedAt is that of any last step. What came during its save, if that was slow, has been read by readBy.
+	steppedAt, readBy time.Time
 
 	due     time.Time // When all waiting stops.
 	endDue  time.Time // When the stage ends.
@@ -73,6 +75,14 @@ const (
 )
 
 func (q *inquiry) gone() bool { return q != nil && q.stage >= denied }
+
+// waits reports whether a BYE that came by the given time may yet be read, and if so sets byeDue.
+func (q *inquiry) waits(due, now time.Time) bool {
+	if due = txn.Latest(due, q.readBy); now.Before(due) {
+		q.byeDue = due
+	}
+	return now.Before(due)
+}
 
 func (q *inquiry) advance(to stage) {
 	if to > q.stage {
@@ -110,6 +120,7 @@ func (w *Watch) HungUp(a Arrival, now time.Time) {
 		if held := w.probes.heldBack; a.At.Sub(held.To).Abs() < tryingTime {
 			lower(&w.bye.stalledAt, held.From)
 		}
+		w.overtake(&a)
 		w.addBye(a, now)
 		w.findings |= saidBye
 		q.part(unsaid, gone)
@@ -172,8 +183,7 @@ func (w *Watch) awaitsCrossingBye(now time.Time, ways Ways) bool {
 	case !w.Vouched || w.found(saidBye):
 	case w.GoneBy.Sub(w.Known()) < txn.T1:
 		w.prove(w.GoneBy)
-	case mayCome && now.Before(due):
-		q.byeDue = due
+	case mayCome && q.waits(due, now):
 		return true
 	case !stop.IsZero() && (!mayCome || due.Sub(stop) >= txn.Timeout): // It has either muted or gone.
 		w.findings |= pauses
@@ -200,9 +210,7 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 	testable := (lost.at.Before(w.GoneBy) || q.parting == disowned) && due.Sub(lost.at) < txn.Timeout
 	switch {
 	case !testable && w.Silence != Unwatched || atStake.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
-	case now.Before(due):
-		q.byeDue = due
-	case !testable:
+	case q.waits(due, now), !testable:
 	case stayed:
 		w.prove(w.GoneBy)
 	case w.Silence != Pulsed:
@@ -217,8 +225,7 @@ func (w *Watch) awaitsByeAfterReinvite(now time.Time, ways Ways) bool {
 	switch {
 	case w.Reinvited.IsZero() || !ways.Direct || q.stage != gone || w.found(saidBye) || w.Rerouted:
 	case asked.Sub(w.Known()) < txn.T1 || due.Sub(asked) >= txn.Timeout:
-	case now.Before(due):
-		q.byeDue = due
+	case q.waits(due, now):
 	default:
 		w.prove(asked)
 	}
@@ -286,6 +293,7 @@ type Inquiry struct {
 // Inquire moves an open bill on.
 func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	q := w.inquiry
+	q.steppedAt = now
 	proved := w.GoneBy.Sub(w.shown()) < closeEnough
 	if w.review(now, ways, proved); ways.Untold && !q.gone() {
 		q.untoldAt, next.Save = now, proved
@@ -307,6 +315,8 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	}
 	next.AskEnd = q.stage == asking && (!wantsAnchor || anchorLate || !q.endDue.IsZero())
 	switch {
+	case q.stage == denied && w.leftBetweenPulses():
+		q.endDue = cmp.Or(q.endDue, now.Add(fourthCopy))
 	case next.AskEnd || q.stage == denied:
 		q.endDue = cmp.Or(q.endDue, now.Add(endPatience))
 	case q.stage == clearing:

@@ -299,7 +299,8 @@ func TestCallerIsBilledFromTheFirstSignThatItHadTheAnswer(t *testing.T) {
 		tell func(s *story)
 	}{
 		{"a prompt ACK", 0, func(s *story) { s.Acknowledged(wiretime.Arrival(at(0.1))) }},
-		{"the ACK of a later copy", 1.25, func(s *story) { s.Acknowledged(wiretime.Arrival(at(1.5))) }},
+		{"the ACK of any of three copies", 0.875, func(s *story) { s.Acknowledged(wiretime.Arrival(at(1.5))) }},
+		{"the ACK of a later copy", 3.25, func(s *story) { s.Acknowledged(wiretime.Arrival(at(3.5))) }},
 		{"an earlier ACK that another server had kept", 0, func(s *story) { s.Acknowledged(wiretime.Arrival(at(5))); s.Acknowledged(wiretime.Arrival(at(0.1))) }},
 		{"audio that goes on from early media", 0, func(s *story) { s.Report(early) }},
 		{"the same after an outage", 7.75, func(s *story) { s.outage(0, 8); s.Report(early) }},

@@ -66,7 +66,9 @@ func (w *Watch) AskedLightly(seq uint32, now time.Time) {
 	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now}
 	w.probes.againAt, w.probes.unanswered = time.Time{}, Request{seq, now}
 	if w.pulse.next {
-		w.pulse.next, w.pulse.seq = false, seq
+		if w.pulse.next, w.pulse.seq = false, seq; w.pulse.replies {
+			w.pulse.pending = cmp.Or(w.pulse.pending, wiretime.Departure(now))
+		}
 	}
 }
 
@@ -119,6 +121,10 @@ func (w *Watch) Refused(now time.Time) {
 // LeaveAlone spares an end its probes while its server is busy with a takeover that did not touch it. If it has only
 // just left one unanswered, the answer may not have reached the owner that was lost.
 func (w *Watch) LeaveAlone(now time.Time) {
+	if w.Silence == Pulsed && w.Touch() == InTouch { // Its pulses go on, and their answers were not stored.
+		raise(&w.echoed, w.pulse.until)
+		return
+	}
 	if w.probes.restUntil = now.Add(probePaused); w.Touch() == Unresponsive && now.Sub(w.lost().at) < longestHoldUp {
 		w.signal.add(lapse{Outage{w.ignored, txn.Latest(w.Back(), w.crossed.Add(1))}, unexplained}, w.crossed)
 		w.recovered = w.ignored
@@ -200,7 +206,11 @@ func (w *Watch) Probe(sparing bool) (reinvite bool) {
 // unless it is the end's new connection that is in question.
 func (w *Watch) Insist() (reinvite bool) {
 	if p := &w.pulse; p.seq != 0 && p.seq == w.probes.last.seq && !p.replies && w.Touch() == InTouch {
+		p.fail()
 		return false
+	}
+	if p := &w.pulse; p.seq == 0 && p.failed == 0 && w.Touch() == InTouch { // Its first pulse had better be of the other kind.
+		p.fail()
 	}
 	w.probes.insisting = w.Missing() || w.Severed && w.Touch() == Unresponsive || !w.audio.flowing() || w.probes.last.at.Sub(w.audio.lastAt) > closeEnough
 	return w.probes.insisting
@@ -211,7 +221,7 @@ func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
 
 // Replied takes any response, and whether it says that the end is gone.
 func (w *Watch) Replied(seq uint32, gone bool) {
-	w.pulse.replies = w.pulse.replies || seq == w.pulse.seq
+	w.pulse.replies, w.pulse.pending = w.pulse.replies || seq == w.pulse.seq, wiretime.Time{}
 	if w.probes.last.seq == seq && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
 		raise(&w.tried, w.probes.last.at)
 	}

@@ -1,15 +1,95 @@
 package liveness
 
-import "stayline/internal/media"
+import (
+	"time"
 
-// A fault that takes an end's connection or its fixed address may take its BYE too. Nothing then tells whether a silent end
-// hung up in the fault, or had vanished before it. So such a phone gets a pulse: OPTIONS every probeOften.
+	"stayline/internal/call/wiretime"
+	"stayline/internal/media"
+	"stayline/internal/sip/txn"
+)
+
+// A fault may take every copy of an end's BYE. Nothing then tells whether a silent end hung up in the fault, or had vanished
+// before it. So it gets a pulse every probeOften: OPTIONS, or an empty INFO if it does not take that.
 type pulse struct {
-	allowed bool
-	next    bool   // The next OPTIONS is one.
-	seq     uint32 // Of the last.
-	replies bool   // It has replied to one. A phone that ignores the first is left alone.
+	allowed  bool
+	pending  wiretime.Time // When the first left that is unanswered, if the end has answered others.
+	until    time.Time     // An owner that was lost had its answers until about then.
+	next     bool          // The next OPTIONS is one.
+	seq      uint32        // Of the last.
+	replies  bool          // It has replied to one.
+	failed   int           // How many it has refused, or ignored before it had replied to any.
+	repeated uint32        // The last that was sent twice.
 }
+
+// pulseTries allows for the loss of one pulse of each kind. An end that has failed so many is left alone.
+const pulseTries = 4
+
+func (p *pulse) fail() {
+	if p.replies, p.failed = false, p.failed+1; p.failed < pulseTries {
+		p.seq = 0
+	}
+}
+
+// PulsesByInfo reports whether the probe that is being sent is a pulse of that kind.
+func (w *Watch) PulsesByInfo() bool { return w.pulse.next && w.pulse.failed%2 == 1 }
+
+// InfoRefused takes a refusal of an empty INFO, and whether it says that the end is gone.
+func (w *Watch) InfoRefused(seq uint32, gone bool, came wiretime.Time) {
+	switch {
+	case seq != w.pulse.seq:
+	case gone:
+		w.miss(came)
+	default:
+		w.pulse.replies = false
+	}
+}
+
+// miss takes a response to a pulse which says that the end is gone. A re-INVITE decides that, and an end that stays must not
+// get one for each pulse.
+func (w *Watch) miss(came wiretime.Time) {
+	raise(&w.bye.missedAt, came.Earliest())
+	w.pulse.fail()
+}
+
+// leftBetweenPulses reports whether the end answered one pulse, and was gone at the next.
+func (e *Evidence) leftBetweenPulses() bool {
+	return e.bye.missedAt.After(e.Seen) && e.bye.missedAt.Sub(e.Seen) < Precision
+}
+
+// overtake takes a BYE that comes on a connection well after a pulse has left, and ahead of any response. So the end sent it
+// before it had that pulse.
+func (w *Watch) overtake(a *Arrival) {
+	if left := w.pulse.pending.Earliest(); a.Stream && w.Touch() == InTouch && !a.Late && txn.Due(left, a.At.Add(-tryingTime)) {
+		w.bye.overtook = left
+	}
+}
+
+// betweenPulses returns when a BYE was sent that the network has held up, if two pulses tell that, and else zero. On UDP only
+// one age of it fits between them.
+func (e *Evidence) betweenPulses(a *Arrival) time.Time {
+	if !e.bye.overtook.IsZero() {
+		return e.bye.overtook.Add(-probeOften / 2)
+	}
+	if e.leftBetweenPulses() && !a.Stream && !a.Detoured && a.readAtOnce() {
+		for _, age := range [...]time.Duration{txn.T1, thirdCopy, fourthCopy} {
+			if sent := a.At.Add(-age); sent.After(e.Seen) && sent.Before(e.bye.missedAt) {
+				return sent
+			}
+		}
+	}
+	return time.Time{}
+}
+
+// RepeatsPulse reports whether an unanswered probe is sent once more, so that a lost datagram costs no re-INVITE.
+func (w *Watch) RepeatsPulse(seq uint32) bool {
+	p := &w.pulse
+	repeats := p.replies && seq == p.seq && seq != p.repeated
+	p.repeated = seq
+	return repeats
+}
+
+// Silent reports whether the end holds or is muted.
+func (e *Evidence) Silent() bool { return e.audio.silent() }
 
 // Silence says what would tell that an end has gone without a BYE.
 type Silence uint8
@@ -29,6 +109,8 @@ func (w *Watch) AllowPulses(allowed bool) {
 		w.Silence = NotSilent
 	case allowed && w.pulse.replies && !w.probes.insisting && !w.probes.deciding:
 		w.Silence = Pulsed
+	case allowed && (w.audio.expected || w.Silence == Pulsed) && w.pulse.failed < pulseTries && !w.probes.insisting && !w.probes.deciding:
+		// It has muted or has a new owner, and its first pulse is on the way.
 	default:
 		w.Silence = Unwatched
 	}

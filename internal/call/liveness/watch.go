@@ -100,6 +100,7 @@ func (w *Watch) LoseOwner(o Outage) {
 	if q := w.inquiry; q != nil {
 		q.cleared = q.stage == clearing && w.Touch() == InTouch
 	}
+	w.pulse.until = o.From.Add(-probeOften / 2)
 	w.InterruptReports(o)
 }
 

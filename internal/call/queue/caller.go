@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/media/spoken"
@@ -193,20 +194,22 @@ func dismiss(cause routing.Failure) []script.Verb {
 }
 
 // Answered returns what must be written with the save that connects the caller to an agent.
-func (c *Caller) Answered(now time.Time) notes.Txn {
+func (c *Caller) Answered(at wiretime.Time) notes.Txn {
 	tenant, _ := c.Ticket.Queue()
-	c.Outcome, c.Left = records.Answered, now
-	waited := notes.Addend{Key: CountKey(tenant, c.Queue, Waited), N: max(0, now.Sub(c.Joined).Milliseconds())}
+	c.Outcome, c.Left = records.Answered, at.Earliest()
+	waited := notes.Addend{Key: CountKey(tenant, c.Queue, Waited), N: c.Waited(c.Left).Milliseconds()}
 	return notes.Txn{Add: append(count(tenant, c.Queue, records.Answered), waited)}
 }
 
-// Visit returns the caller's line in the record, if it has joined. It is for when its script ends.
-func (c *Caller) Visit(tenant string, now time.Time) (records.Visit, bool) {
+// Waited returns the length of the caller's wait, if its script ends at the given time.
+func (c *Caller) Waited(until time.Time) time.Duration {
+	return max(0, cmp.Or(c.Left, until).Sub(c.Joined))
+}
+
+// Visit returns the caller's line in the record but for that, if it has joined. It is for when its script ends.
+func (c *Caller) Visit(tenant string) (records.Visit, bool) {
 	if c == nil || c.Joined.IsZero() {
 		return records.Visit{}, false
 	}
-	return records.Visit{
-		Tenant: tenant, Queue: c.Queue, JoinedAt: c.Joined.UTC(),
-		WaitMS: cmp.Or(c.Left, now).Sub(c.Joined).Milliseconds(), Outcome: cmp.Or(c.Outcome, records.Abandoned),
-	}, true
+	return records.Visit{Tenant: tenant, Queue: c.Queue, JoinedAt: c.Joined.UTC(), Outcome: cmp.Or(c.Outcome, records.Abandoned)}, true
 }

@@ -21,3 +21,11 @@ func (t Time) Earliest() time.Time { return t.at }
 
 // Unsent reports whether it is a departure, whose true time only the next step knows.
 func (t Time) Unsent() bool { return t.unsent }
+
+// Sent returns the time as it is known once the messages of its step have left, which they did at the given time.
+func (t Time) Sent(at time.Time) Time {
+	if t.unsent && at.After(t.at) {
+		return Time{at: at}
+	}
+	return Time{at: t.at}
+}

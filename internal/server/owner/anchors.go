@@ -194,7 +194,9 @@ func (o *Owner) answered(c *hosted, answer peer.Answer) {
 // reportFor also removes an anchor whose Remove was lost.
 func (o *Owner) reportFor(c *hosted, report media.Report) {
 	if c.anchorAt(report.Anchor) == nil {
-		o.Orders.RemoveAnchor(c.id, c.epoch, report.Anchor)
+		if o.Orders.RemoveAnchor(c.id, c.epoch, report.Anchor); report.Heard { // It may still date the answer.
+			o.feed(c, call.Reported{Report: report})
+		}
 		return
 	}
 	if o.feed(c, call.Reported{Report: report}); report.Heard && c.missing() || report.Played != 0 {

@@ -1,17 +1,14 @@
 package owner
 
 import (
-	"cmp"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
 	"stayline/internal/base/ident"
+	"stayline/internal/base/panics"
 	"stayline/internal/call"
 	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
-	"stayline/internal/records"
 	"stayline/internal/server/callstore"
 )
 
@@ -36,41 +33,45 @@ func (o *Owner) lookForOrphan(id ident.CallID) {
 	})
 }
 
-// writeOff ends a call whose stored value is unreadable, or panics whatever is done with it. Its ownership record still says
-// whose call it was, but not since when it was answered, so it is billed nothing. Its anchors go with their next reports.
+// writeOff ends a call whose stored value is unreadable, or panics whatever is done with it.
 func (o *Owner) writeOff(c *hosted, done func()) {
 	write := callstore.Write{Was: c.stored, Owned: cluster.Owned{ID: c.id, Epoch: c.epoch}, Done: true, Behind: c.supersede()}
-	why := routing.InternalError
+	wreck := call.WriteOff{ID: c.id, Epoch: c.epoch, Summary: c.summary, Value: c.value, Why: routing.InternalError, Adopted: c.adopted}
 	if c.machine == nil {
-		why = routing.ServerLost
+		wreck.Why = routing.ServerLost
 	}
-	if summary := c.summary; !summary.Ended {
-		now := o.Now().UTC()
-		write.Record = &records.Record{
-			ID: c.id, SIPCallID: summary.SIPCallID, Tenant: summary.Tenant, From: summary.From, To: summary.To,
-			StartedAt: cmp.Or(summary.StartedAt, now), EndedAt: now, Cause: why.Cause, Status: why.Status,
-			Owners: []records.Owner{{Node: o.Name, Epoch: c.epoch, Since: now}},
-		}
-		if c.adopted != nil && !c.adopted.Planned {
-			write.Record.Takeovers = 1
-		}
-		if summary.Answered {
-			write.Record.AnsweredAt, write.Record.Status = &now, sipgo.StatusOK
-			write.Record.DoubtMS = now.Sub(write.Record.StartedAt).Milliseconds()
-		}
-		if len(o.View.Followed) > 0 {
-			write.Notes = call.Farewell(o.env(c), c.id, summary, why.Cause)
+	if c.summary.Trials > maxTrials { // Clearing its ends has stopped a server too.
+		wreck.Value = nil
+	}
+	legs, messages := wreck.Salvage(func() *call.Env { return o.env(c) }, func(f func()) { panics.Contain(panics.Call, o.Log, f) })
+	if !c.summary.Ended {
+		write.Record = wreck.Record(o.Name, o.Now())
+		if write.Record.Legs = legs; len(o.View.Followed) > 0 {
+			write.Notes = call.Farewell(o.env(c), c.id, c.summary, wreck.Why.Cause)
 		}
 	}
-	o.end(write, done)
+	o.endThen(write, done, func() {
+		for _, end := range c.summary.Ends {
+			if end.Anchor.IsValid() {
+				o.Orders.RemoveAnchor(c.id, c.epoch, end.Anchor)
+			}
+		}
+		for _, message := range messages {
+			o.send(c, message)
+		}
+	})
 }
 
 // end removes a call that takes no more steps.
-func (o *Owner) end(write callstore.Write, done func()) {
+func (o *Owner) end(write callstore.Write, done func()) { o.endThen(write, done, func() {}) }
+
+func (o *Owner) endThen(write callstore.Write, done, removed func()) {
 	o.Store.Save([]callstore.Write{write}, func(_ []callstore.Saved, err error) {
 		if done(); err != nil {
 			o.lookForOrphan(write.Owned.ID)
-		} else if write.Record != nil {
+			return
+		}
+		if removed(); write.Record != nil {
 			callsEnded.WithLabelValues(write.Record.Cause).Inc()
 		}
 	})

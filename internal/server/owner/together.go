@@ -64,6 +64,12 @@ func (p *sharedPorts) Pace(trunk string, now time.Time) time.Time {
 	return p.Trunks.Pace(trunk, now)
 }
 
+func (p *sharedPorts) MayPulse(trunk, dialog string, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.Trunks.MayPulse(trunk, dialog, now)
+}
+
 func (p *sharedPorts) Queued(trunk string, now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -50,6 +50,7 @@ type Manager struct {
 	lines   map[string]*line
 	waiting map[string]*exchange   // By branch.
 	turns   map[string][]time.Time // The latest that Pace gave out for each trunk.
+	pulsed  map[string]pulsed
 	paused  bool
 }
 
@@ -57,7 +58,7 @@ type Manager struct {
 func New(cfg Config) *Manager {
 	return &Manager{
 		cfg: cfg, view: &cluster.View{}, held: map[netip.Addr]cluster.Address{},
-		lines: map[string]*line{}, waiting: map[string]*exchange{}, turns: map[string][]time.Time{},
+		lines: map[string]*line{}, waiting: map[string]*exchange{}, turns: map[string][]time.Time{}, pulsed: map[string]pulsed{},
 	}
 }
 

@@ -101,8 +101,13 @@ func TestARecordingGoesThroughFaultsAndATransferAndHasNothingOfItsPause(t *testi
 			t.Errorf("stretch %d of talk is not on both channels", i)
 		}
 	}
-	if !slices.ContainsFunc(frames[1], tone(signals["main"])) || slices.ContainsFunc(frames[1], ann.tone) {
-		t.Error("the second channel lacks the announcement, or has the caller")
+	announcedOverBob := func(frame []byte) bool {
+		level, ofNotice := measure(frame, signals["main"])
+		_, ofBob := measure(frame, tones[1])
+		return level > audible && min(ofNotice, ofBob) > 0.2 && ofNotice+ofBob > 0.8
+	}
+	if !slices.ContainsFunc(frames[1], announcedOverBob) || slices.ContainsFunc(frames[1], ann.tone) {
+		t.Error("the second channel lacks the announcement or the callee's speech during it, or has the caller")
 	}
 	from, until := talks[0][1], talks[len(talks)-1][1] // The announcement is over by then.
 	s.requireHolesListed(made, "caller", frames[0], from, until, annsLulls())

@@ -32,3 +32,23 @@ func TestA488SaysWhy(t *testing.T) {
 		expect(w, "a 488 with a Warning in "+last, strings.HasPrefix(last, "SIP/2.0 488") && strings.Contains(last, "\nWarning: 399 "), true)
 	})
 }
+
+func TestEarlyOnlyReplacesNoAnsweredCall(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			customer, held, consultation, target := consult(w, "101", w.phone("101"))
+			if consultation.EarlyOnly = true; answered {
+				target.Answer()
+			}
+			w.wait(time.Second)
+			if held.TransferTo(consultation); answered {
+				w.notified(held, "486")
+				w.talks(consultation, target)
+				return
+			}
+			w.wait(time.Second)
+			target.Answer()
+			w.talks(customer, target)
+		})
+	}
+}

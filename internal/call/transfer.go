@@ -294,6 +294,10 @@ func (s transfers) join(o transfers) {
 		s.failed(noSuchCall)
 		return
 	}
+	if t.Replaces.EarlyOnly && replaced.State == leg.Up && s.transferor() != nil { // RFC 3891 §3.
+		s.failed(routing.Busy)
+		return
+	}
 	if s.inDoubt(s.Now) || o.owedCallback() != nil { // Only its own call can put a call-back that fails back in its place.
 		t.Other = o.Record.ID
 		t.PutOffJoin(s.Now)

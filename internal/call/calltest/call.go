@@ -36,6 +36,8 @@ type Call struct {
 	Server Session
 	// Holding is what the user wants, and Held what has been negotiated.
 	Holding, Held bool
+	// EarlyOnly has a transfer replace the call only while it rings (RFC 3891).
+	EarlyOnly bool
 	// Reinvites counts the server's re-INVITEs that were accepted.
 	Reinvites int
 	// Notified holds the status of each NOTIFY.
@@ -278,6 +280,9 @@ func (c *Call) Transfer(user string) {
 // TransferTo asks for an attended transfer to the far end of the consultation call.
 func (c *Call) TransferTo(consultation *Call, fields ...string) {
 	replaces := url.QueryEscape(consultation.ID + ";to-tag=" + consultation.remoteTag + ";from-tag=" + consultation.tag)
+	if consultation.EarlyOnly {
+		replaces += url.QueryEscape(";early-only")
+	}
 	c.Request(sipgo.REFER, "Refer-To: <"+consultation.target.String()+"?Replaces="+replaces+">\r\n"+strings.Join(fields, ""), "")
 }
 

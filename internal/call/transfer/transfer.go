@@ -186,6 +186,8 @@ type Replaces struct {
 	CallID string `cbor:"1,keyasint"`
 	Ours   string `cbor:"2,keyasint"`
 	Theirs string `cbor:"3,keyasint"`
+	// EarlyOnly says that it is not to be replaced once it has been answered.
+	EarlyOnly bool `cbor:"4,keyasint,omitempty" level:"3"`
 }
 
 // ParseReplaces reads the header's value.
@@ -198,6 +200,8 @@ func ParseReplaces(value string) (r Replaces) {
 			r.Ours = tag
 		case "from-tag":
 			r.Theirs = tag
+		case "early-only":
+			r.EarlyOnly = true
 		}
 	}
 	if _, ours := leg.CallOfTag(r.Ours); !ours {

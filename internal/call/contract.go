@@ -298,6 +298,11 @@ type Machine interface {
 	// Revoke undoes the last step, whose effects must then be dropped, if the message takes it back. The message must be
 	// the next event.
 	Revoke(message Received) bool
+	// Acknowledge returns the ACK for a message that waits for its step, if that ACK needs no save. It changes nothing.
+	Acknowledge(env *Env, message Received) []Message
+	// Settled reports whether every end is in the call and none is about to leave it. No bill or transfer then depends on when
+	// the last step's messages leave, so the next step may come first.
+	Settled() bool
 	// Absorbed lists the calls from which Join took a leg.
 	Absorbed() []ident.CallID
 	// Claims reports whether the message belongs to one of the call's legs.

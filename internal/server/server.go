@@ -91,7 +91,10 @@ func New(cfg Config, view *cluster.View) *Server {
 	loop.Every(cfg.Loop, takeover.AheadLifetime, s.takeover.ForgetListsAhead)
 	loop.Every(cfg.Loop, health.WakeEvery, s.outages.NoticeStall)
 	loop.Every(cfg.Loop, router.RouteLifetime, s.routes.ForgetIdle)
-	loop.Every(cfg.Loop, router.DetourAfter, s.router.Detour)
+	loop.Every(cfg.Loop, router.DetourAfter, func() {
+		s.router.Detour()
+		s.owner.AcknowledgeOverdue()
+	})
 	loop.Every(cfg.Loop, holder.ForgetEvery, s.mover.ForgetInvites)
 	if cfg.Move.Slow() {
 		loop.Every(cfg.Loop, holder.InviteEvery, s.invites.Check)

@@ -30,6 +30,27 @@ type Ack struct {
 	Lost bool      `cbor:"7,keyasint,omitempty"`
 	// Overdue says that the callee may have hung up for want of it. The response to a re-INVITE tells.
 	Overdue bool `cbor:"11,keyasint,omitempty"`
+	// opens says that it is the first INVITE's, whose answer may have yet to be saved.
+	opens bool
+}
+
+// Acknowledge sends the ACK of a 200 to a re-INVITE, ahead of the step that takes it. That promises nothing which a save must hold:
+// an heir acknowledges any such 200 too.
+func (s Inbox) Acknowledge(e Received) {
+	res, _ := e.Message.(*sipgo.Response)
+	if res == nil || !res.IsSuccess() || res.CSeq().MethodName != sipgo.INVITE || s.State != Up ||
+		res.CallID().Value() != s.CallID || res.To().Params.GetOr("tag", "") != s.RemoteTag {
+		return
+	}
+	switch seq, out := res.CSeq().SeqNo, s.Out; {
+	case out != nil && out.Matches(res):
+		if out.Offer.Known() {
+			s.Refresh(&res.MessageData)
+			(&Ack{Seq: seq, Credentials: out.Credentials.Fields}).send(s.Side, seq)
+		}
+	case seq > s.Ack.Seq || seq == s.Ack.Seq && !s.Ack.opens && !s.Ack.Exchange.Described():
+		s.Ack.send(s.Side, seq)
+	}
 }
 
 // Waiting reports whether it lacks the answer that it must carry.

@@ -48,7 +48,7 @@ func (d *display) settle(s Side) {
 func (d *display) answered(s Side, res *sipgo.Response) {
 	if s.Note(Learnt); res.IsSuccess() {
 		*d = display{}
-		s.Timer.Renew(session.GrantedTimer(res), s.Now)
+		s.Timer.Renew(session.GrantedTimer(res), s.Arrived.Earliest())
 	} else {
 		d.refused(s.Leg)
 	}

@@ -339,7 +339,7 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 		s.Life.Interrupt(o.Unheard, s.Now)
 	}
 	s.Life.CalleeAnswered(s.Now)
-	s.Out, s.NeedsBye, s.Ack = nil, true, Ack{Seq: o.Seq, Credentials: o.Credentials.Fields, Overdue: s.answerOverdue}
+	s.Out, s.NeedsBye, s.Ack = nil, true, Ack{Seq: o.Seq, Credentials: o.Credentials.Fields, Overdue: s.answerOverdue, opens: true}
 	s.Replacement.noteAbilities(res)
 	s.Queue.drop(sipgo.CANCEL)
 	s.Route().followDialog()
@@ -367,7 +367,7 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 			s.offers().want(0) // It rang through a fault, and takes its turn like any other end.
 		}
 		s.State, s.Reinvite.Wanted = Up, s.Reinvite.Wanted || s.Ack.Overdue
-		s.Timer.Renew(session.GrantedTimer(res), s.Now)
+		s.Timer.Renew(session.GrantedTimer(res), s.Arrived.Earliest())
 		s.Call.Answered(s.Leg)
 	}
 }

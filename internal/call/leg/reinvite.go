@@ -179,7 +179,7 @@ func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 		s.In = nil
 	}
 	s.Ack, s.Reinvite.Wanted, s.Reinvite.Refusals = Ack{Seq: out.Seq, Credentials: out.Credentials.Fields}, restore && s.Session.Codecs() != nil, 0
-	s.Timer.Renew(session.GrantedTimer(res), s.Now)
+	s.Timer.Renew(session.GrantedTimer(res), s.Arrived.Earliest())
 	s.Ack.send(s.Side, out.Seq)
 	// Narrowing our own offer to the codecs in use is no change.
 	local.Codecs = local.Codecs.Shared(remote.Codecs)

@@ -58,6 +58,10 @@ func (g *guarded) Revoke(message call.Received) bool {
 	return get(g, func() bool { return g.machine.Revoke(message) })
 }
 
+func (g *guarded) Acknowledge(env *call.Env, message call.Received) []call.Message {
+	return get(g, func() []call.Message { return g.machine.Acknowledge(env, message) })
+}
+
 func (g *guarded) Claims(message sipgo.Message) bool {
 	return get(g, func() bool { return g.machine.Claims(message) })
 }
@@ -66,6 +70,7 @@ func (g *guarded) Absorbed() []ident.CallID     { return get(g, g.machine.Absorb
 func (g *guarded) Deadline() time.Time          { return get(g, g.machine.Deadline) }
 func (g *guarded) Anchors() []media.Spec        { return get(g, g.machine.Anchors) }
 func (g *guarded) AwaitsAnswer() bool           { return get(g, g.machine.AwaitsAnswer) }
+func (g *guarded) Settled() bool                { return get(g, g.machine.Settled) }
 func (g *guarded) Confidential() bool           { return get(g, g.machine.Confidential) }
 func (g *guarded) Uses() []call.Scope           { return get(g, g.machine.Uses) }
 func (g *guarded) Summary() cluster.CallSummary { return get(g, g.machine.Summary) }

@@ -123,6 +123,8 @@ type hosted struct {
 	ordered   []awaitedOrder // ordered.go
 
 	background *step // Being saved, while the call goes on.
+	// acknowledged is the arrival up to which AcknowledgeOverdue has seen the queue.
+	acknowledged time.Time
 
 	admitting // admitting.go
 	locating  // locating.go
@@ -192,5 +194,7 @@ func (o *Owner) drop(c *hosted) {
 func (o *Owner) runs(c *hosted) bool { return o.calls[c.id] == c }
 
 func (o *Owner) sortedCalls() []*hosted {
-	return slices.SortedFunc(maps.Values(o.calls), func(a, b *hosted) int { return cmp.Compare(a.id, b.id) })
+	return slices.SortedFunc(maps.Values(o.calls), byID)
 }
+
+func byID(a, b *hosted) int { return cmp.Compare(a.id, b.id) }

@@ -61,11 +61,13 @@ func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
 
 // stepOn takes the next step, whose save stands for the last one's too. An end's message would else wait out a save
 // for each event before it, and be lost with the server in that time.
-func (o *Owner) stepOn(c *hosted) step {
+func (o *Owner) stepOn(last step) step {
+	c := last.call
 	env := o.env(c)
 	o.flushTrace(c)
 	effects := c.machine.Step(env, c.begin())
 	effects.Save = true
+	effects.Follow(last.effects)
 	return c.outcome(effects, env.View.Level)
 }
 
@@ -116,8 +118,8 @@ type step struct {
 func (o *Owner) apply(st step) {
 	switch {
 	case o.halt(st):
-	case st.saves && st.effects.Deferrable && st.call.admitted() && st.call.hasMessage():
-		o.apply(o.stepOn(st.call))
+	case st.saves && st.call.admitted() && (st.effects.Deferrable && st.call.hasMessage() || o.sharesSave(st)):
+		o.apply(o.stepOn(st))
 	case st.saves && st.effects.Done:
 		o.remove(st)
 	case st.saves:

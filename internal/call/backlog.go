@@ -1,0 +1,31 @@
+package call
+
+import "stayline/internal/call/leg"
+
+func (c *call) Acknowledge(env *Env, e Received) []Message {
+	l := c.legOf(e.Message)
+	if l == nil {
+		return nil
+	}
+	s := c.newStep(env)
+	s.On(new(*l)).Inbox().Acknowledge(leg.Received(e))
+	return s.Messages
+}
+
+func (c *call) Settled() bool {
+	changing := func(l *leg.Leg) bool { return l.State != leg.Up || l.Unconfirmed() || len(l.Replies.Owed) > 0 }
+	return c.answered() && !c.Ended && c.Transfer == nil && c.unmade == nil && c.referredAt.IsZero() && c.Script == nil && c.findLeg(changing) == nil
+}
+
+// OnlyTalks reports whether all that a step does beside its save is what Follow passes on.
+func (e *Effects) OnlyTalks() bool {
+	rest := *e
+	rest.Send, rest.Ask, rest.Locate = nil, nil, nil
+	return rest.onlySaves()
+}
+
+// Follow puts the effects of the step before ahead of these, for one save to stand for both.
+func (e *Effects) Follow(earlier Effects) {
+	e.Deferrable = e.Deferrable && earlier.Deferrable
+	e.Send, e.Ask, e.Locate = append(earlier.Send, e.Send...), append(earlier.Ask, e.Ask...), append(earlier.Locate, e.Locate...)
+}

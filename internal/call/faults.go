@@ -43,10 +43,13 @@ func (s faults) adopted(e Adopted) {
 	if e.Planned {
 		for _, l := range s.Legs {
 			s.On(l).Recovery().RaiseEpoch(raised)
-			l.Life.InterruptReports(o)
+			if l.Life.InterruptReports(o); o.To.Sub(o.From) > liveness.Precision && l.State == leg.Up && l.Audio.Anchor.IsValid() {
+				s.Reports = append(s.Reports, l.Audio.Anchor)
+				l.Life.AwaitReport(s.Now)
+			}
 		}
-		if !e.LastAlive.IsZero() && s.Now.Sub(e.LastAlive) > liveness.LongOutage {
-			s.resumed(Resumed{Since: e.LastAlive})
+		if !e.LastAlive.IsZero() && s.Now.Sub(e.LastAlive) > callerWaits { // Its audio went on, unless the owner tells of an outage.
+			s.goOn(Resumed{Since: e.LastAlive})
 		}
 	} else {
 		if s.Record.Takeovers += int(raised); s.Offered && raised > 1 { // Owners that died before their first save count too.
@@ -193,13 +196,17 @@ func (e Adopted) isLocal(l *leg.Leg) bool {
 }
 
 func (s faults) resumed(e Resumed) {
+	s.noteSilence(s.Outage(e.Since, e.Until))
+	s.goOn(e)
+}
+
+// goOn follows a time in which the call could send nothing.
+func (s faults) goOn(e Resumed) {
 	o := s.Outage(e.Since, e.Until)
-	s.noteSilence(o)
 	s.prolongAlarms()
 	// A shorter one delays no message by more than the network may.
 	interrupted := o.To.Sub(o.From) >= txn.T1 || s.Now.Sub(o.To) > liveness.LongOutage
 	if s.FaultAt = e.Since; interrupted {
-		s.noteSilence(o)
 		for _, l := range s.Legs {
 			s.On(l).Recovery().Interrupt(Outage{From: o.From.Add(-e.Forerun), To: o.To})
 			l.Life.InterruptReports(o)

@@ -144,15 +144,13 @@ func (p *scripted) leaveQueue(s *step, left wiretime.Time) {
 	}
 }
 
-// dateWait follows a step in which the caller has joined its line, or left that without an agent.
-func (p *scripted) dateWait(s *step) {
-	if caller := p.Program.Caller; caller != nil {
-		for _, t := range [...]*time.Time{&caller.Joined, &caller.Left} {
-			if t.Equal(s.Now) {
-				s.date(s.Departure(), func(at time.Time) { *t = at })
-			}
-		}
+// unsetTimes returns the bounds of the caller's wait that its program has yet to set.
+func (p *scripted) unsetTimes() []*time.Time {
+	caller := p.Program.Caller
+	if caller == nil {
+		return nil
 	}
+	return slices.DeleteFunc([]*time.Time{&caller.Joined, &caller.Left}, func(t *time.Time) bool { return !t.IsZero() })
 }
 
 // closeOffer ends an offer that the given leg has taken.

@@ -155,8 +155,13 @@ func (s *step) settleScript() {
 		s.end(room.Removed, s.Now)
 		return
 	}
+	unset := p.unsetTimes()
 	effects := p.Advance(p.world(s, l), p.Program.running())
-	p.dateWait(s)
+	for _, t := range unset {
+		if !t.IsZero() {
+			s.date(s.Departure(), func(at time.Time) { *t = at })
+		}
+	}
 	s.NoteIf(effects.Save, leg.Scripted)
 	s.NoteIf(s.limits.mayCount(s.Now) && s.awaitsCount(l), leg.Admission)
 	if p.Answering && s.Transfer != nil {

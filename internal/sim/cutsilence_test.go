@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 )
@@ -45,5 +46,54 @@ func TestSilenceCountsTheTimeAtAnHeirThatCannotHearTheEnds(t *testing.T) {
 		s.cutFromEnds()
 		s.hangUp(callee, caller)
 		s.expectSilence(silence, billingError)
+	})
+}
+
+func TestASlowDrainLeavesNoSilenceAndAsksNoEnd(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.pause(3 * time.Second)
+		s.slowDisks(2 * time.Second)
+		w.street.detain = func(data []byte, _ func()) bool {
+			if bytes.Contains(data, []byte(caller.DialogID())) || bytes.Contains(data, []byte(callee.DialogID())) {
+				w.fail("an end was sent a message")
+			}
+			return false
+		}
+		w.faults.strike(Fault{Kind: Drain}, s.owner().node)
+		silence := s.silenceIn(10*time.Second, caller, callee)
+		w.street.detain = nil
+		s.hangUpSlowly(caller, callee)
+		s.expectSilence(silence, 200*time.Millisecond)
+	})
+}
+
+func TestSilenceCountsAnOutageInAHandover(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.pause(3 * time.Second)
+		s.slowDisks(time.Second)
+		s.world.faults.strike(Fault{Kind: Drain}, s.owner().node)
+		s.pause(700 * time.Millisecond)
+		s.loseMajority(6 * time.Second)
+		silence := s.silenceIn(12*time.Second, caller, callee)
+		s.hangUpSlowly(caller, callee)
+		s.expectSilence(silence, 500*time.Millisecond)
+	})
+}
+
+func TestSilenceLeavesOutAStallOfTheStoreBeforeACrash(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.pause(3 * time.Second)
+		w.store.stalled = w.now + 8*time.Second
+		w.faults.noteBlow(span{w.now, w.store.stalled + recoveryTime}, w.nodes...)
+		s.pause(7900 * time.Millisecond)
+		w.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		silence := s.silenceIn(5*time.Second, caller, callee)
+		s.hangUp(caller, callee)
+		s.expectSilence(silence, 500*time.Millisecond)
 	})
 }

@@ -131,6 +131,9 @@ func (w *Watch) LeaveAlone(now time.Time) {
 	}
 }
 
+// AwaitReport gives an anchor that is being asked the time to make a probe needless.
+func (w *Watch) AwaitReport(now time.Time) { raise(&w.probes.restUntil, now.Add(reportGrace)) }
+
 // Spare is for a missing phone that is local to its heir, and so is to get no re-INVITE if anything else can tell.
 func (w *Watch) Spare() { w.probes.spared = true }
 

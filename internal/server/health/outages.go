@@ -154,3 +154,6 @@ func (o *Outages) resumed(since time.Time) {
 	o.onResume(since)
 	o.renewedAt = time.Time{}
 }
+
+// Began returns when the server began. It knows of no outage from before.
+func (o *Outages) Began() time.Time { return o.beganAt }

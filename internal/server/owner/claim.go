@@ -133,8 +133,12 @@ func (o *Owner) startAdopted(c *hosted, b takeover.Bid) {
 		o.drop(duplicate)
 	}
 	c.busy, c.queue = true, []call.Event{b.Adopted}
+	waitedFrom := b.Adopted.Back
+	if b.Adopted.Planned {
+		waitedFrom = b.Adopted.LastAlive
+	}
 	for _, outage := range o.outages {
-		if !b.Adopted.Back.IsZero() && outage.Until.After(b.Adopted.Back) { // The claim has waited through it.
+		if !waitedFrom.IsZero() && outage.Until.After(waitedFrom) { // The claim or the handover has waited through it.
 			c.queue = append(c.queue, outage)
 		}
 	}

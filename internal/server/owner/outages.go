@@ -109,9 +109,9 @@ func (o *Owner) lastWorked(lastAlive, savedAt time.Time) time.Time {
 }
 
 // relayedWithoutBreak returns until when a lost server carried audio, or zero if it will have shared an outage of this server's
-// since it last worked.
+// since it last worked, or may have had one before this server began.
 func (o *Owner) relayedWithoutBreak(lastAlive, until time.Time) time.Time {
-	if slices.ContainsFunc(o.outages, func(outage call.Resumed) bool { return outage.Until.After(lastAlive) }) {
+	if until.IsZero() || o.Outages.Began().After(lastAlive) || slices.ContainsFunc(o.outages, func(outage call.Resumed) bool { return outage.Until.After(lastAlive) }) {
 		return time.Time{}
 	}
 	return until

@@ -26,7 +26,7 @@ type loss struct {
 	// inherited has the losses by which it came to hold some of those, which this server may be too young to have seen.
 	inherited []call.Lapse
 	lastAlive time.Time
-	// relayedUntil is set if it kept its lease and its way to the ends, and so carried audio until it was fenced.
+	// relayedUntil is set if it kept its way to the ends. It then carried audio until its last renewal, or else until it was fenced.
 	relayedUntil time.Time
 	unlisted     []func() // What waits for the first list of its calls.
 	quiet        bool
@@ -80,8 +80,8 @@ func (t *Takeover) NoteFences() {
 			if report.unheard == 0 && !server.HeardAt.IsZero() {
 				l.account.Unheard = max(0, l.account.ReportedAt.Sub(server.HeardAt))
 			}
-			if (server.Asked || server.Standing.SetAside()) && !server.Ends.Silent() && l.account.Unheard == 0 {
-				l.relayedUntil = l.account.ReportedAt
+			if ((server.Asked || server.Standing.SetAside()) && l.account.Unheard == 0 || report.unheard > 0) && !server.Ends.Silent() {
+				l.relayedUntil = l.account.ReportedAt.Add(-l.account.Unheard)
 			}
 			for _, address := range t.View.SortedAddresses() {
 				if address.Holder == server.Incarnation || address.From == server.Incarnation {

@@ -9,6 +9,8 @@
 **Cause.** A request that takes a new way waits until the holder of the old one has said that it has sent everything, or for 1 s. Nothing ended that wait when the holder was fenced.
 The first guess, that the new anchor had been asked of the dying server, was wrong.
 
-**Fix.** The view that moves the holder's addresses ends the wait.
+With that fixed, seed 229 still had 1,076 ms. A carrier's end that loses its address but has an anchor waits 1 s, to leave the turns to ends without audio. That took in an end which had not been told of its new anchor yet.
 
-**Test.** `TestRequestStopsWaitingForAHolderThatIsFenced`
+**Fix.** The view that moves the holder's addresses ends the first wait. Only an end that has accepted its anchor has the second.
+
+**Test.** `TestRequestStopsWaitingForAHolderThatIsFenced` and `TestCarrierThatWasNotYetToldItsOnwardAnchorIsAskedAtOnceWhenTheDrainBreaks`

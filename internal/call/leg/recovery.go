@@ -158,7 +158,7 @@ func (s Recovery) Repair(reinvite bool) {
 	}
 	var wait time.Duration
 	if !s.View.Reachable(s.Path.Flow.Local.Addr()) {
-		if s.loseAddress(); s.Trunk != "" && audio.Anchor.IsValid() {
+		if s.loseAddress(); s.Trunk != "" && audio.Anchor.IsValid() && !s.offers().outdated() {
 			wait = yieldTime
 		}
 		reinvite = true

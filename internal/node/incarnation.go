@@ -21,6 +21,7 @@ import (
 	"stayline/internal/cluster/address"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/cluster/peer/link"
 	"stayline/internal/cluster/warden"
 	"stayline/internal/ledger"
@@ -209,7 +210,9 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 	in.wireLamps(session, guard)
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: root, Self: in.self.Incarnation, SIP: cfg.SIP, Guard: guard, Send: in.transport.Send, Resolver: dns,
-		Rand: newRand(), Log: in.log,
+		Bookings:  func() map[string][]trunk.Booking { return in.server.Bookings() },
+		SendTurns: func(to ident.Incarnation, turns trunk.Turns) { in.link.Send(to, peer.Message{Turns: &turns}) },
+		Rand:      newRand(), Log: in.log,
 	})
 	own := make([]cluster.Address, len(cfg.Addresses.Own))
 	for i, ip := range cfg.Addresses.Own {

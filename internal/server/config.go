@@ -24,6 +24,7 @@ import (
 	"stayline/internal/server/standby"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/trunk"
 	"stayline/internal/sounds"
 	"stayline/internal/store"
 )
@@ -97,6 +98,7 @@ type Addresses interface {
 // Trunks is the trunk manager.
 type Trunks interface {
 	call.Trunks
+	TakeTurns(from ident.Incarnation, message trunk.Turns)
 	// Handle takes the response if it answers a trunk's REGISTER or probe.
 	Handle(response *sipgo.Response) bool
 	// SetPaused says whether the server is unable to send.

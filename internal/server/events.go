@@ -15,6 +15,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/server/part"
 	"stayline/internal/sip"
+	"stayline/internal/sip/trunk"
 	"stayline/internal/sip/txn"
 )
 
@@ -83,6 +84,8 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.owner.Offered(*message.Offer)
 	case message.Invitation != nil:
 		s.invites.Receive(from, *message.Invitation)
+	case message.Turns != nil:
+		s.trunks.TakeTurns(from, *message.Turns)
 	case message.Shipment != nil:
 		s.mover.Shipped(from, *message.Shipment)
 	}
@@ -117,6 +120,9 @@ func (s *Server) Order(id ident.CallID, given order.Order, done func(refusal ord
 		s.owner.Order(id, given, done)
 	}
 }
+
+// Bookings is the owner's.
+func (s *Server) Bookings() map[string][]trunk.Booking { return s.owner.Bookings() }
 
 // HangingUp is the owner's.
 func (s *Server) HangingUp(id ident.CallID) (runs, unsaved bool) { return s.owner.HangingUp(id) }

@@ -18,6 +18,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
 	"stayline/internal/server"
 	"stayline/internal/sip"
@@ -103,7 +104,9 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	})
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: store, Self: self.Incarnation, SIP: config.SIP{Port: sipPort}, Guard: guard, Send: in.send,
-		Rand: w.newRand(), Log: log,
+		Bookings:  func() map[string][]trunk.Booking { return in.server.Bookings() },
+		SendTurns: func(to ident.Incarnation, turns trunk.Turns) { in.sendPeer(to, peer.Message{Turns: &turns}) },
+		Rand:      w.newRand(), Log: log,
 	})
 	in.wireLamps(book, guard, log)
 	in.server = server.New(server.Config{

@@ -19,6 +19,7 @@ import (
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/trunk"
 )
 
 // Message has exactly one of its parts.
@@ -42,6 +43,7 @@ type Message struct {
 	Copied      *Copied     `cbor:"181,keyasint,omitzero" level:"2"`
 	// Withdraw names an anchor whose audio its owner is about to cut.
 	Withdraw *netip.AddrPort `cbor:"182,keyasint,omitzero" level:"2"`
+	Turns    *trunk.Turns    `cbor:"195,keyasint,omitzero" level:"3"`
 }
 
 // Invitation asks the receiver to draw an address that the sender will then hand over. With a Progress, it is the answer.

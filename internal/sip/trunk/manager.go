@@ -37,21 +37,25 @@ type Config struct {
 	Guard    *auth.Guard // It is told the carriers' addresses.
 	Send     func(sip.Packet)
 	Resolver Resolver // Asked only about names, not IP addresses.
-	Rand     *rand.Rand
-	Log      *slog.Logger
+	// Bookings lists, by trunk and the next first, the re-INVITEs that wait for a turn.
+	Bookings  func() map[string][]Booking
+	SendTurns func(to ident.Incarnation, message Turns)
+	Rand      *rand.Rand
+	Log       *slog.Logger
 }
 
 // Manager is one incarnation's part in running the trunks. Its methods are called on its loop.
 type Manager struct {
-	cfg     Config
-	view    *cluster.View
-	dir     directory.Directory // Nil until the first Update.
-	held    map[netip.Addr]cluster.Address
-	lines   map[string]*line
-	waiting map[string]*exchange   // By branch.
-	turns   map[string][]time.Time // The latest that Pace gave out for each trunk.
-	pulsed  map[string]pulsed
-	paused  bool
+	cfg       Config
+	view      *cluster.View
+	dir       directory.Directory // Nil until the first Update.
+	held      map[netip.Addr]cluster.Address
+	lines     map[string]*line
+	waiting   map[string]*exchange   // By branch.
+	turns     map[string][]time.Time // Each trunk's turns from this server's share, in order, since a second ago.
+	borrowing borrowing
+	pulsed    map[string]pulsed
+	paused    bool
 }
 
 // New returns a manager that owns nothing yet.
@@ -185,50 +189,4 @@ func bestFirst(hosts []cluster.TrunkHost) []cluster.TrunkHost {
 		return int(host.Health)
 	}
 	return slices.SortedStableFunc(slices.Values(hosts), func(a, b cluster.TrunkHost) int { return cmp.Compare(rank(a), rank(b)) })
-}
-
-// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is. Every live server
-// keeps to an equal share of the carrier's rate, so none needs to ask another. A second's share goes at once.
-// Where the rate is less than one for each, the servers take turns by the clock.
-func (m *Manager) Pace(name string, now time.Time) time.Time {
-	if m.dir == nil {
-		return now
-	}
-	spec, _ := m.dir.Trunk(name)
-	if spec.ReinvitesPerSecond == 0 {
-		return now
-	}
-	servers, rank := 0, 0
-	for incarnation := range m.view.Servers {
-		if !m.view.Live(incarnation) {
-			continue
-		}
-		if servers++; incarnation < m.cfg.Self {
-			rank++
-		}
-	}
-	// The twentieth extra is for packets that arrive closer together than they left.
-	const second = time.Second * 21 / 20
-	servers = max(servers, 1)
-	share := max(spec.ReinvitesPerSecond/servers, 1)
-	turns, turn := m.turns[name], now
-	if len(turns) >= share {
-		turns = turns[len(turns)-share:]
-		if free := turns[0].Add(second); free.After(now) {
-			turn = free
-		}
-	}
-	if spec.ReinvitesPerSecond < servers {
-		slot := second / time.Duration(spec.ReinvitesPerSecond)
-		round := slot * time.Duration(servers)
-		turn = turn.Add((slot*time.Duration(rank) + round - time.Duration(turn.UnixNano())%round) % round)
-	}
-	m.turns[name] = append(turns, turn)
-	return turn
-}
-
-// Queued reports whether a turn that Pace has given out is still to come.
-func (m *Manager) Queued(name string, now time.Time) bool {
-	turns := m.turns[name]
-	return len(turns) > 0 && turns[len(turns)-1].After(now)
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// The twentieth extra of paceSecond is for packets that arrive closer together than they left.
-const paceSecond = time.Second * 21 / 20
+// The twentieth extra of paceSpan is for packets that arrive closer together than they left.
+const paceSpan = time.Second * 21 / 20
 
 // Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is. Every live server
 // has an equal share of the carrier's rate, so none waits for another's word. A second's share goes at once.
@@ -16,7 +16,7 @@ func (m *Manager) Pace(name string, now time.Time) time.Time {
 	if limited {
 		m.book(name, turn, now)
 	}
-	if turn.Sub(now) > paceSecond {
+	if turn.Sub(now) > paceSpan {
 		m.borrowSoon()
 	}
 	return turn
@@ -41,12 +41,12 @@ func (m *Manager) nextTurn(name string, earliest time.Time) (turn time.Time, lim
 	}
 	servers, turn = max(servers, 1), earliest
 	if turns, share := m.turns[name], max(spec.ReinvitesPerSecond/servers, 1); len(turns) >= share {
-		if free := turns[len(turns)-share].Add(paceSecond); free.After(turn) {
+		if free := turns[len(turns)-share].Add(paceSpan); free.After(turn) {
 			turn = free
 		}
 	}
 	if spec.ReinvitesPerSecond < servers {
-		slot := paceSecond / time.Duration(spec.ReinvitesPerSecond)
+		slot := paceSpan / time.Duration(spec.ReinvitesPerSecond)
 		round := slot * time.Duration(servers)
 		turn = turn.Add((slot*time.Duration(rank) + round - time.Duration(turn.UnixNano())%round) % round)
 	}
@@ -55,7 +55,7 @@ func (m *Manager) nextTurn(name string, earliest time.Time) (turn time.Time, lim
 
 func (m *Manager) book(name string, turn, now time.Time) {
 	turns := m.turns[name]
-	old, _ := slices.BinarySearchFunc(turns, now.Add(-paceSecond), time.Time.Compare)
+	old, _ := slices.BinarySearchFunc(turns, now.Add(-paceSpan), time.Time.Compare)
 	at, _ := slices.BinarySearchFunc(turns, turn, time.Time.Compare)
 	m.turns[name] = slices.Insert(turns, at, turn)[old:]
 }

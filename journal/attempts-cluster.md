@@ -15,7 +15,7 @@
 | A cut from a few ends that ignore OPTIONS | A threshold of one end | [Open](bugs/cut-from-few-deaf-ends-goes-unnoticed.md) |
 | A shared fault or a second hang replaces nobody | Two looser limits | [Open](bugs/shared-fault-replaces-nobody.md) |
 | A crash resets a phone that is out of reach | A longer limit, and no reset for replies or during an adoption | [Open](bugs/crash-resets-phone-out-of-reach.md) for a request |
-| An early announcement that no fence follows | Leaving it out | [Open](bugs/early-announcement-without-a-fence.md) |
+| An early announcement that no fence follows | Leaving it out | [Fixed](bugs/early-announcement-without-a-fence.md) |
 | A slow reader loses its queued messages in a drain | A longer wait, and then the queue in the last mark | [Fixed](bugs/slow-reader-loses-messages-in-drain.md) |
 | Menus' and groups' bills after a long outage | The audit's history, and two more runs | [The audit was wrong](bugs/long-outage-in-two-sites.md#the-bills-traced) |
 | Old INVITEs ring after two outages | The logs, and a test of the rule | [Fixed](bugs/old-invite-rings-after-two-outages.md) |

@@ -134,7 +134,7 @@ func (s *Server) wire(cfg Config) {
 	service := waryService{cfg.Addresses, s.outages}
 	effects := takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
-		Reserve: cfg.Relay.Reserve, Expect: service.Expect,
+		Reserve: cfg.Relay.Reserve,
 		Fenced: s.fenced,
 		Order:  func(order peer.ToHolder) { s.orders.Submit(order) },
 		Claim:  func(bids []takeover.Bid) { s.owner.Claim(bids) },

@@ -1,15 +1,13 @@
-# An heir's early announcement can draw an address away although no fence follows
+# An heir's early announcement could draw an address away although no fence followed
 
-**Open.**
+**Fixed.**
 
 **Who found it.** The lab's `majority-loss`, as a partition began.
 
-**How it shows.** The heir sends one ARP packet for an address that it does not come to hold. The address's packets go astray until its holder has a lease and announces again, which it does every second.
+**How it showed.** The heir sent one ARP packet for an address that it did not come to hold. The address's packets went astray until its holder had a lease and announced again.
 
-**Cause.** The heir announces when the holder's lease has run out, and cannot know whether its write will succeed.
+**Cause.** The heir announced when the holder's lease had run out, and could not know whether its write would succeed.
 
-**What was tried.** Leaving that announcement out, with which the test below passes. It was not adopted, since every takeover without a standby would lose [a part of its gain](../announcing-early.md). That cost was not measured again.
+**Fix.** It announces once the fence is written. This was first rejected for its cost: where no standby relays an address, the audio that arrives during that write is now lost, where it was late.
 
-**Test.**
-
-    go test -tags open ./internal/server/takeover -run TestNoAddressIsDrawnAwayByAFenceThatIsNeverWritten
+**Test.** `TestNoAddressIsDrawnAwayByAFenceThatIsNotWritten`, which failed without the fix.

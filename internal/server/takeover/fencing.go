@@ -38,17 +38,10 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	if t.ahead[inc] == nil { // It gave up its lease, and so was never suspected.
 		t.listAhead(inc)
 	}
-	fence := t.fenceOf(inc)
 	if !first || len(t.View.Servers) <= firstFencers || t.Rand.IntN(len(t.View.Servers)) < firstFencers {
-		t.do.FenceRoot(fence)
+		t.do.FenceRoot(t.fenceOf(inc))
 	}
 	t.fenceLedger(inc)
-	// The server has no lease, so the ends' packets are better kept by its heirs while the fence is written.
-	for _, heir := range fence.Heirs {
-		if first && !verdict.Asked && heir.To == t.Self && !t.mayBeLent(heir) {
-			t.do.Expect(heir.IP)
-		}
-	}
 }
 
 // IsReported reports whether the grantors have lately said that a server's lease has run out.

@@ -2,7 +2,6 @@ package takeover
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -18,11 +17,6 @@ func (t *Takeover) withLoans(inc ident.Incarnation, heirs []cluster.Heir) []clus
 		}
 	}
 	return heirs
-}
-
-// mayBeLent reports whether an heir's address is drawn by a standby, now or in a moment.
-func (t *Takeover) mayBeLent(heir cluster.Heir) bool {
-	return slices.Contains(t.View.StandbysFor(t.View.Addresses[heir.IP]), heir.To)
 }
 
 // noteLoans is called when a loss's addresses pass to their heirs. It dates the return of the audio, if standbys have had them all.

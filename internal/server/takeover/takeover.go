@@ -33,8 +33,6 @@ type Effects struct {
 	FenceLedger func(inc ident.Incarnation, done func(ledger.Fenced, error))
 	// Fenced says that recent messages to the server may not have arrived.
 	Fenced func(inc ident.Incarnation)
-	// Expect draws an address here, without serving it.
-	Expect func(ip netip.Addr)
 	// Reserve keeps new calls off anchors that are about to be reopened.
 	Reserve func(anchors []netip.AddrPort)
 	// Order passes an order to the holder of its address.

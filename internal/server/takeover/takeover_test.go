@@ -43,7 +43,7 @@ func survivor(loop *looptest.Loop, view *cluster.View, session tally) *Takeover 
 		FenceLedger: func(_ ident.Incarnation, done func(ledger.Fenced, error)) {
 			loop.Post(func() { done(ledger.Fenced{}, nil) })
 		},
-		Fenced: func(ident.Incarnation) {}, Expect: func(netip.Addr) {},
+		Fenced: func(ident.Incarnation) {},
 		Claim: func(bids []Bid) {
 			for _, b := range bids {
 				session.asked["claim"][session.self] = true

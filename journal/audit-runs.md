@@ -169,7 +169,7 @@ On 3b3ab1a seven of the eight were clean as they ran, and the eighth once its ch
 In the sixth, a call's owner was lost within 150 ms of the answer, before it had saved the caller's ACK. The heir first heard from the caller 2.35 s after the answer, and dated the answer 250 ms before that.
 This is one of the [known errors](../docs/reference/call-records.md#known-errors) of a bill, and the check did not excuse it. The carrier's leg was billed in full.
 
-The worst silence on 5480afc was 2.8 s, in seed 314, when a server could not reach its phones. In a cascade it was 1.2 s, in seed 401. A59 is open.
+The worst silence on 5480afc was 2.8 s, in seed 314, when a server could not reach its phones. In a cascade it was 1.2 s, in seed 401. A59 was open then.
 
 ## On separate machines
 

@@ -178,7 +178,7 @@ The first three rows and the last three are the audit's own. The others were rea
 | A56 | 1.3 s of silence when a follower froze | A member that had been cut off for 7 s was listed as a follower, but took no part for 5 s more | Fixed: Raft's streams had waited for TCP's back-off, and are now reset when the member answers |
 | A57 | **A call rang another tenant's phone**, and a saved call was lost because its re-INVITE went there too | A connection was known by its two addresses and ports. After a crash, another phone behind the same IP address connected from the port that the first had had. The kernel chose that port once in about 25 runs; with ports reused on purpose, three crashes gave 43 stray messages. | Fixed: a flow names its connection |
 | A58 | An end got audio that it could not decrypt, and a second re-INVITE, in 2 broken drains with fixed addresses | The anchor that the drain had offered was kept, but given a new key | Fixed |
-| A59 | A carrier's re-INVITE left exactly 1 s late after a broken drain, with fixed addresses; twice | Probably its new anchor was first asked of the dying server | **Open**. It breaks no promise. |
+| A59 | A carrier's re-INVITE left exactly 1 s late after a broken drain, with fixed addresses; twice | Two waits of 1 s that should not have applied | [Fixed](bugs/reinvite-waits-for-a-lost-holder.md) |
 | A60 | With fixed addresses, the 200 of a phone with two flows got no ACK for 32 s, in a drain | The ACK left from the owner's address, which the NAT does not admit | Fixed: it leaves from the address that the 200 came to |
 | A61 | A new password got 403 half a second after its import had returned | A change waits only for live servers, and one that had just rejoined served before it had loaded it | Fixed: it loads the provisioning first. Only the audit checks that. |
 | A62 | A call of 9.6 s was billed 7.6 s | A leg that a transfer had brought in lost its holder and its BYE, and was dated from its first report. Probably its failed connection was told before the move; the simulation does not reproduce it. | Changed on that guess, and not seen again |

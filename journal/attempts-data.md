@@ -26,9 +26,9 @@
 | With S3 hung, `backup` blames the store. | Read | A member now gives a download up after 10 s, before its asker does, so its error is the one passed on. |
 | A cluster that is restored beside the live one registers its trunks. | Read | True. The manual now says to keep it from the carriers. |
 | A live member that is removed and then stopped must be removed again. | Read | Not changed. It is still a server, and a change of secret that passed over it could cut off one that is only restarting. |
-| Members with different `retention_days` list different records. | Read | True, and nothing compares them. No fix was tried. |
+| Members with different `retention_days` list different records. | A script and a test | [Fixed](bugs/store-one-members-retention-deletes-records.md) |
 | A message that ends before anybody notices a cut counts as heard. | A script and a test | [Fixed](bugs/office-message-heard-in-unnoticed-cut.md) |
 | A recording's webhook has 5 s. | Read | No fix was tried. |
 | A backup is taken during changes. | `TestABackupDuringChangesHasOneProvisioningAndEveryNoteThatStayed` | It restores. Its provisioning is of one moment, and its notes are read after that, so it lacks those that were deleted meanwhile. |
 | A member without `mail` may win the first retries. | A test | [Fixed](bugs/member-without-mail-takes-mail.md) |
-| A backup during changes may not be one state. | Made that test demand one whole state, for 20 seeds. Then made `backup` start again if anything had changed meanwhile. | Both runs passed, so the test does not hit the race, which reading still shows. The change was dropped: it reads all sound three times, and might never finish on a busy cluster. |
+| A backup during changes may not be one state. | A test that changes things at the right moment, and a backup that starts again after any change | [Open](bugs/backup-mixes-two-moments.md) |

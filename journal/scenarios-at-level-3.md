@@ -16,5 +16,5 @@ Each scenario ran once with the seed 730113, on five to eight cores of a machine
 Of 151 scripts on the store, trunks, sound, stress and histories, 148 said ok at 53207820.
 
 - `history-deaf-home-bills-without-doubt` showed its bug once, on shared cores, and said ok when it was repeated. That was not traced.
-- `store-rescue-crowded-out-by-copies` twice had a listing refused with "the store does not answer", and then passed. Its one run on 98bdba91 passed. That was not traced either.
-- `store-forced-learner-crashes` no longer reaches its check, on 98bdba91 too, since it never sees the member as a learner in both logs.
+- `store-rescue-crowded-out-by-copies` twice had a listing refused with "the store does not answer", and then passed. That was [a bug](bugs/full-archives-refuse-first-query.md).
+- `store-forced-learner-crashes` did not reach its check, since a member is now a learner in both logs for only milliseconds. It was made to try until it catches those. It then said ok, and BUG on c33e5c9.

@@ -13,8 +13,10 @@ import (
 const (
 	// A server that holds its lease while a write waits this long asks to be replaced.
 	stallAfter = 3 * time.Second
-	// One whose own write has waited for sharedAfter grants no such request, nor for sharedFor after that write is done.
+	// Another grants that only if, for all of sharedFor, none of its own writes has waited for sharedAfter, and they have
+	// been at most longestGap apart.
 	sharedAfter = time.Second
+	longestGap  = 2 * time.Second
 	sharedFor   = 4 * time.Second
 	// A write that takes sluggish has met a retransmission. That is a hint of a bad link for hintFor.
 	sluggish = 180 * time.Millisecond
@@ -47,7 +49,8 @@ type Heartbeat struct {
 	HeartbeatConfig
 
 	beatSent   time.Time // Zero unless a heartbeat is in flight.
-	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
+	beatDone   time.Time // When the last one was done.
+	quickSince time.Time // Since when they have been quick, and without a gap.
 	sluggishAt time.Time // When a sluggish heartbeat was last done.
 	askedFor   time.Time // The heartbeat for which the server last asked to be replaced.
 	reachedAt  time.Time // The loop has run all that was posted before it.
@@ -98,9 +101,10 @@ func (h *Heartbeat) beat(takenUntil time.Time) {
 		if took > h.Allow(sluggish, part.WriteTrips) {
 			h.sluggishAt = h.Now()
 		}
-		if took > sharedAfter {
-			h.slowBeatAt = h.Now()
+		if h.overdue() {
+			h.quickSince = h.Now()
 		}
+		h.beatDone = h.Now()
 		if h.beatSent, h.Entry.Stored = (time.Time{}), true; took < h.QuickWrite() {
 			h.OnQuick()
 		} else if h.OnSlow != nil {
@@ -132,7 +136,12 @@ func (h *Heartbeat) waking() bool {
 // SharesStall reports whether the store, and not the server that asks, may be at fault. A fence would wait for the
 // store too, and strike a healthy server once the trouble was over.
 func (h *Heartbeat) SharesStall() bool {
-	return !h.beatSent.IsZero() && h.Now().Sub(h.beatSent) > sharedAfter || h.Now().Sub(h.slowBeatAt) < sharedFor
+	return h.overdue() || h.Now().Sub(h.quickSince) < sharedFor
+}
+
+// overdue holds too for a server that has just started or woken, and so cannot know how the store has been.
+func (h *Heartbeat) overdue() bool {
+	return !h.beatSent.IsZero() && h.Now().Sub(h.beatSent) > sharedAfter || h.Now().Sub(h.beatDone) > longestGap
 }
 
 // SlowStore reports whether the store has lately been slow to take this server's writes.

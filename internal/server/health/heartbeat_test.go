@@ -72,3 +72,27 @@ func TestHeartbeatVouchesForNoTimeWhoseMessagesStillWait(t *testing.T) {
 		t.Errorf("it stored %d heartbeats", beats)
 	}
 }
+
+// A server that has just started or woken cannot know whether the store has stalled meanwhile.
+func TestServerThatHasNotBeenWritingGrantsNoReplacement(t *testing.T) {
+	clock := looptest.New()
+	env := parttest.Env(clock, parttest.View(2), 1, parttest.Dead)
+	outages := NewOutages(env, func(time.Time) {})
+	outages.SetLeased(true)
+	h := NewHeartbeat(HeartbeatConfig{
+		Env: env, Entry: new(Entry), Outages: outages, Reach: NewReach(ReachConfig{Env: env}), OnQuick: func() {},
+		Store: func(_ time.Time, done func()) { clock.After(time.Millisecond, done) },
+	})
+	for _, after := range []string{"its start", "a pause"} {
+		if !h.SharesStall() {
+			t.Errorf("it vouches for the store before its first write after %s", after)
+		}
+		for written := time.Second; written <= 2*sharedFor; written += time.Second {
+			h.Beat()
+			if clock.Advance(time.Second); h.SharesStall() != (written <= sharedFor) {
+				t.Errorf("%v after %s, it doubts the store: %t", written, after, h.SharesStall())
+			}
+		}
+		clock.Advance(stallAfter)
+	}
+}

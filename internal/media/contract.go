@@ -283,13 +283,13 @@ type Relay interface {
 	// Reserve keeps Allocate from anchors that stored calls name, for a minute.
 	Reserve(anchors []netip.AddrPort)
 	// Allocate returns a free anchor, which is freed again if no Install follows in a minute.
-	Allocate(ip netip.Addr) (netip.AddrPort, error)
+	Allocate(ip netip.Addr, call ident.CallID) (netip.AddrPort, error)
 	// Install opens, reopens or changes an anchor. One whose Owner has been fenced for a minute is removed.
 	Install(spec Spec) error
 	// Bridging reports whether any anchor on a held address joins an end to a peer.
 	Bridging() bool
 	// Ask has an open anchor make a Report at once.
 	Ask(anchor netip.AddrPort)
-	// Remove closes an anchor if it is the call's and has no newer epoch.
+	// Remove frees an anchor, installed or only allocated, if it is the call's and has no newer epoch.
 	Remove(anchor netip.AddrPort, call ident.CallID, epoch ident.Epoch)
 }

@@ -155,7 +155,7 @@ func TestAnchorThatNoHeirKnowsIsRemovedAtItsNextReport(t *testing.T) {
 		caller, callee := s.call(s.alice, bob, s.bob)
 		holder := w.routes[callee.anchor.Addr()].relay
 		unsaved := holder.anchors[callee.anchor].Spec
-		unsaved.Anchor, _ = holder.Allocate(callee.anchor.Addr())
+		unsaved.Anchor, _ = holder.Allocate(callee.anchor.Addr(), unsaved.Call)
 		if err := holder.Install(unsaved); err != nil {
 			s.broken("%v", err)
 		}

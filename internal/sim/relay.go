@@ -31,8 +31,9 @@ type relay struct {
 	// bridgedAt has, by an end's port, when its anchor was last joined to another.
 	bridgedAt map[netip.AddrPort]time.Duration
 	allocated map[netip.AddrPort]bool
-	opened    []*anchor     // All, for the judge.
-	deafAt    time.Duration // When it was last cut off from the ends.
+	promised  map[netip.AddrPort]ident.CallID // Allocated, and not yet installed.
+	opened    []*anchor                       // All, for the judge.
+	deafAt    time.Duration                   // When it was last cut off from the ends.
 }
 
 type anchor struct {
@@ -54,7 +55,7 @@ type anchor struct {
 
 func newRelay(in *incarnation) *relay {
 	r := &relay{in: in, anchors: map[netip.AddrPort]*anchor{}, reserved: map[netip.AddrPort]time.Duration{}, bridgedAt: map[netip.AddrPort]time.Duration{}}
-	r.allocated = map[netip.AddrPort]bool{}
+	r.allocated, r.promised = map[netip.AddrPort]bool{}, map[netip.AddrPort]ident.CallID{}
 	in.renewer.every(listenEvery, r.listen)
 	return r
 }
@@ -92,7 +93,7 @@ func (r *relay) FreePercent(ip netip.Addr) int {
 	return 100 * free / anchorsPerAddress
 }
 
-func (r *relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
+func (r *relay) Allocate(ip netip.Addr, call ident.CallID) (netip.AddrPort, error) {
 	w := r.in.world
 	if !r.in.held[ip] {
 		return netip.AddrPort{}, media.ErrNotHeld
@@ -100,7 +101,7 @@ func (r *relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	for _, i := range w.rand.Perm(anchorsPerAddress) {
 		if at := netip.AddrPortFrom(ip, uint16(firstAnchor+2*i)); r.isFree(at) {
 			r.Reserve([]netip.AddrPort{at})
-			r.allocated[at] = true
+			r.allocated[at], r.promised[at] = true, call
 			return at, nil
 		}
 	}
@@ -127,12 +128,16 @@ func (r *relay) Install(spec media.Spec) error {
 	if spec.Peer.IsValid() && !spec.Mute {
 		r.bridgedAt[spec.Remote] = r.in.world.now
 	}
+	delete(r.promised, spec.Anchor)
 	r.follow(a, &spec)
 	a.Spec, a.greeted = spec, a.greeted && a.Epoch == spec.Epoch && a.Owner == spec.Owner
 	return nil
 }
 
 func (r *relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) {
+	if r.promised[at] == call {
+		delete(r.promised, at)
+	}
 	if a := r.anchors[at]; a != nil && a.Call == call && a.Epoch <= epoch {
 		r.in.world.note("%s removes %v", r.in, at)
 		r.cutChunk(a)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/latch"
 )
@@ -20,7 +21,7 @@ const (
 )
 
 // Allocate implements media.Relay. Ports are drawn at random, so that nobody can aim at the next one.
-func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
+func (r *Relay) Allocate(ip netip.Addr, call ident.CallID) (netip.AddrPort, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.tenures[ip].held {
@@ -36,7 +37,7 @@ func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 		shunned = shunned.With(s.from, s.ssrc)
 	}
 	a := r.reserve(next.at)
-	a.allocated = true
+	a.allocated, a.promisedTo = true, call
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.latch.Shun(shunned)

@@ -10,7 +10,7 @@ import (
 func TestEveryPortIsAllocatedOnceAndAFreedOneIsFound(t *testing.T) {
 	x := newSite(t).server(func(c *Config) { c.Media.FirstPort, c.Media.LastPort = 20050, 20449 })
 	given := map[netip.AddrPort]bool{}
-	for at, err := x.Allocate(x.ip); err == nil; at, err = x.Allocate(x.ip) {
+	for at, err := x.Allocate(x.ip, "call"); err == nil; at, err = x.Allocate(x.ip, "call") {
 		if given[at] || !x.isAnchor(at) {
 			t.Fatalf("allocated %s after %d others", at, len(given))
 		}
@@ -29,8 +29,20 @@ func TestEveryPortIsAllocatedOnceAndAFreedOneIsFound(t *testing.T) {
 	for at := range given {
 		check(t, x.Install(media.Spec{Anchor: at, Call: "call", Epoch: 1}))
 		x.Remove(at, "call", 1)
-		if got := must(x.Allocate(x.ip)); got != at {
+		if got := must(x.Allocate(x.ip, "call")); got != at {
 			t.Fatalf("allocated %s, and only %s was free", got, at)
 		}
+	}
+}
+
+func TestOnlyItsCallFreesAnAnchorThatWasNeverInstalled(t *testing.T) {
+	x := newSite(t).server(func(c *Config) { c.Media.FirstPort, c.Media.LastPort = 20050, 20149 })
+	at := must(x.Allocate(x.ip, "call"))
+	free := x.FreePercent(x.ip)
+	if x.Remove(at, "other", 1); x.FreePercent(x.ip) != free {
+		t.Error("another call freed it")
+	}
+	if x.Remove(at, "call", 0); x.FreePercent(x.ip) <= free {
+		t.Error("its call did not free it")
 	}
 }

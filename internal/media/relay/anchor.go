@@ -74,6 +74,8 @@ type anchor struct {
 	// Under Relay.mu.
 	expires   time.Duration
 	allocated bool // Its end has never sent to it at another holder.
+	// promisedTo is the call for which it was allocated.
+	promisedTo ident.CallID
 }
 
 // orders are what packets need of a Spec, which is spread over eight cache lines.

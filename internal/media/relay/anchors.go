@@ -167,7 +167,8 @@ func (r *Relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) 
 	switch a := r.anchors.Get(at); {
 	case a == nil && r.isAnchor(at) && r.tenures[at.Addr()].held:
 		r.remove(r.reserve(at)) // It may be open at the last holder, to which its packets must not be handed back.
-	case a != nil && a.state == installed && a.spec.Call == call && a.spec.Epoch <= epoch:
+	case a == nil:
+	case a.state == installed && a.spec.Call == call && a.spec.Epoch <= epoch, a.state == reserved && a.allocated && a.promisedTo == call:
 		r.remove(a)
 	}
 }

@@ -256,7 +256,7 @@ func TestRTCPSocketsGiveWayWhenDescriptorsRunOut(t *testing.T) {
 	x := s.server()
 	a, b := s.call(x, x)
 	anchors := 2
-	for _, err := x.Allocate(x.ip); !errors.Is(err, media.ErrFull); _, err = x.Allocate(x.ip) {
+	for _, err := x.Allocate(x.ip, "call"); !errors.Is(err, media.ErrFull); _, err = x.Allocate(x.ip, "call") {
 		check(t, err)
 		anchors++
 		if anchors == 100 {
@@ -308,7 +308,7 @@ func TestSuccessorAvoidsItsPredecessorsPorts(t *testing.T) {
 		s.change(move(ip, holder, false))
 		check(t, holder.Hold(ip))
 		for range 200 {
-			at := must(holder.Allocate(ip))
+			at := must(holder.Allocate(ip, "call"))
 			if used[at] {
 				t.Fatalf("%s was given out again", at)
 			}
@@ -386,7 +386,7 @@ func TestEncryptedPhoneKeepsItsSSRCWhenItsPeerChangesAnchors(t *testing.T) {
 		return packet.RTP(sealed).SSRC()
 	}
 	moveCarrier := func() netip.AddrPort {
-		carrier.spec.Anchor = must(x.Allocate(x.ip))
+		carrier.spec.Anchor = must(x.Allocate(x.ip, "call"))
 		carrier.install()
 		return carrier.spec.Anchor
 	}

@@ -71,7 +71,7 @@ func BenchmarkCrowdOfBrowsers(b *testing.B) {
 		var crowd sync.WaitGroup
 		start := make(chan struct{})
 		for i := range browsers {
-			spec := media.Spec{Anchor: must(r.Allocate(ip)), Epoch: 1, Owner: 1, WebRTC: media.WebRTC{Secret: webrtc.Secret(fmt.Sprint(i)), Fingerprint: browserSecret.Fingerprint()}}
+			spec := media.Spec{Anchor: must(r.Allocate(ip, "call")), Epoch: 1, Owner: 1, WebRTC: media.WebRTC{Secret: webrtc.Secret(fmt.Sprint(i)), Fingerprint: browserSecret.Fingerprint()}}
 			specs.Store(spec.Anchor, spec)
 			check(b, r.Install(spec))
 			datagrams, conn := rehearse(b, spec.WebRTC.Secret), must(net.DialUDP("udp4", &net.UDPAddr{IP: home}, net.UDPAddrFromAddrPort(spec.Anchor)))

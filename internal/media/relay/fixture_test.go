@@ -241,7 +241,7 @@ func (s *site) end(holder *server, host int) *end { return newEnd(s.t, holder, s
 func newEnd(t *testing.T, holder *server, ip netip.Addr) *end {
 	e := &end{port: listen(t, ip), control: listen(t, ip), holder: holder, ssrc: rand.Uint32(), sequence: 1000}
 	e.spec = media.Spec{
-		Anchor: must(holder.Allocate(holder.ip)), Call: "call", Epoch: 1, Owner: holder.config.Incarnation,
+		Anchor: must(holder.Allocate(holder.ip, "call")), Call: "call", Epoch: 1, Owner: holder.config.Incarnation,
 		Remote: e.at(), RemoteRTCP: e.control.at(), SignalIP: ip,
 	}
 	return e

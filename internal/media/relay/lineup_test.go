@@ -38,7 +38,7 @@ func TestAPortThatAStreamStillComesToIsGivenOutLast(t *testing.T) {
 	}
 	ends[0].strays()
 	for range len(ends) - 1 {
-		if must(x.Allocate(x.ip)) == ends[0].spec.Anchor {
+		if must(x.Allocate(x.ip, "call")) == ends[0].spec.Anchor {
 			t.Fatal("it was given out while others were free")
 		}
 	}

@@ -247,10 +247,10 @@ func TestAnchorsLife(t *testing.T) {
 	want("reopening before the claim", x.Install(unclaimed), nil)
 	want("reopening", x.Install(spec), nil)
 	want("reopening after the claim", x.Install(unclaimed), media.ErrStale)
-	if got := must(x.Allocate(x.ip)); got != at(20006) {
+	if got := must(x.Allocate(x.ip, "call")); got != at(20006) {
 		t.Fatalf("allocated %s, want the only free anchor", got)
 	}
-	_, err := x.Allocate(x.ip)
+	_, err := x.Allocate(x.ip, "call")
 	want("a fourth anchor", err, media.ErrFull)
 	want("an older epoch", x.Install(media.Spec{Anchor: spec.Anchor, Call: "one", Epoch: 1}), media.ErrStale)
 	x.Remove(spec.Anchor, "one", 1)
@@ -258,7 +258,7 @@ func TestAnchorsLife(t *testing.T) {
 	want("another call", x.Install(media.Spec{Anchor: spec.Anchor, Call: "two", Epoch: 3}), media.ErrTaken)
 	x.Remove(spec.Anchor, "one", 2)
 	want("an older epoch after removal", x.Install(media.Spec{Anchor: spec.Anchor, Call: "one", Epoch: 1}), media.ErrStale)
-	if got := must(x.Allocate(x.ip)); got != spec.Anchor {
+	if got := must(x.Allocate(x.ip, "call")); got != spec.Anchor {
 		t.Fatalf("allocated %s, want the freed anchor", got)
 	}
 	x.Release(x.ip, 0)

@@ -156,7 +156,7 @@ func TestRingRelaysAndFollowsTheNetwork(t *testing.T) {
 
 	t.Log("a port without an anchor draws no ICMP")
 	before := w.kernelCount(t, "Icmp", "OutDestUnreachs")
-	a.send(a.next(), must(w.Allocate(w.ip)))
+	a.send(a.next(), must(w.Allocate(w.ip, "call")))
 	a.reaches(b)
 	if after := w.kernelCount(t, "Icmp", "OutDestUnreachs"); after != before {
 		t.Errorf("ICMP unreachables went from %s to %s", before, after)
@@ -235,7 +235,7 @@ func TestRingCarriesEveryCallOfAClusterWithoutDescriptors(t *testing.T) {
 	began := time.Now()
 	for range 8000 {
 		for _, ip := range []netip.Addr{w.ip, second} {
-			check(t, w.Install(media.Spec{Anchor: must(w.Allocate(ip)), Call: "idle", Epoch: 1}))
+			check(t, w.Install(media.Spec{Anchor: must(w.Allocate(ip, "call")), Call: "idle", Epoch: 1}))
 		}
 	}
 	t.Logf("16,000 anchors took %s", time.Since(began))

@@ -13,7 +13,7 @@ func TestSuccessiveHoldersShareNoPortUntilHalfAreUsed(t *testing.T) {
 		s.change(move(ip, holder, false))
 		check(t, holder.Hold(ip))
 		for holder.FreePercent(ip) > 60 {
-			at := must(holder.Allocate(ip))
+			at := must(holder.Allocate(ip, "call"))
 			if used[at] {
 				t.Fatalf("%s was given out again", at)
 			}
@@ -31,7 +31,7 @@ func TestAnHeirTakesItsPredecessorsQuarterLast(t *testing.T) {
 		s.change(move(ip, holder, false))
 		check(t, holder.Hold(ip))
 		for range count {
-			at := must(holder.Allocate(ip))
+			at := must(holder.Allocate(ip, "call"))
 			if used[at] {
 				t.Fatalf("%s was given out again", at)
 			}

@@ -191,7 +191,7 @@ func (o *Orders) allocate(order peer.ToHolder) (anchor netip.AddrPort, err error
 		if o.Relay.FreePercent(ip) < int(order.Leaves) {
 			continue
 		}
-		if anchor, err = o.Relay.Allocate(ip); err == nil {
+		if anchor, err = o.Relay.Allocate(ip, order.Call); err == nil {
 			break
 		}
 	}

@@ -29,6 +29,8 @@ var errNoAnswer = errors.New("no holder answered")
 type anchoring struct {
 	anchors     []*anchor
 	allocations []allocation
+	// uninstalled are the anchors that holders have given it, and that it has not used yet.
+	uninstalled []netip.AddrPort
 	// addresses are those of the call's ends, each with the newest epoch that the call has been told of.
 	addresses []watchedAddress
 	// savedEnds are those of the last save, and so all that an heir would know of.
@@ -71,6 +73,7 @@ func (o *Owner) syncAnchors(c *hosted, specs []media.Spec) {
 		if a == nil {
 			a = &anchor{}
 			c.anchors = append(c.anchors, a)
+			c.uninstalled = slices.DeleteFunc(c.uninstalled, func(at netip.AddrPort) bool { return at == spec.Anchor })
 		}
 		if a.spec != spec {
 			a.noteOrder(spec)
@@ -79,6 +82,14 @@ func (o *Owner) syncAnchors(c *hosted, specs []media.Spec) {
 		}
 	}
 	o.tellMuted(c)
+}
+
+// freeUninstalled is for a call that leaves this server. If an heir finds one of them stored, it opens that anew.
+func (o *Owner) freeUninstalled(c *hosted) {
+	for _, at := range c.uninstalled {
+		o.Orders.RemoveAnchor(c.id, c.epoch, at)
+	}
+	c.uninstalled = nil
 }
 
 func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
@@ -177,7 +188,9 @@ func (o *Owner) answered(c *hosted, answer peer.Answer) {
 		refusal = errors.New(answer.Refusal)
 	}
 	if asked, ok := c.takeAllocation(answer.Ticket); ok {
-		asked.cancel()
+		if asked.cancel(); refusal == nil && c.anchorAt(answer.Anchor) == nil {
+			c.uninstalled = append(c.uninstalled, answer.Anchor)
+		}
 		o.feed(c, call.Anchored{Leg: asked.leg, Anchor: answer.Anchor, Err: refusal})
 	} else if l := c.findLane(func(l *lane) bool { return l.ticket == answer.Ticket }); l != nil {
 		o.flushed(c, l)

@@ -52,9 +52,7 @@ func (s faults) adopted(e Adopted) {
 			s.goOn(Resumed{Since: e.LastAlive})
 		}
 	} else {
-		if s.Record.Takeovers += int(raised); s.Offered && raised > 1 { // Owners that died before their first save count too.
-			s.Record.Takeovers--
-		}
+		s.countTakeovers(int(raised))
 		s.FaultAt, s.orphaned = o.From, Outage{From: o.From, To: s.Now}
 		s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), cmp.Or(e.LentAt, e.Back)))
 		for _, l := range s.Legs {
@@ -100,6 +98,16 @@ func (s faults) adopted(e Adopted) {
 		s.askWhoWaits()
 	}
 	transfers(s).askJoin()
+}
+
+// countTakeovers includes owners that died before their first save, but none that found the call ended.
+func (s faults) countTakeovers(claims int) {
+	if s.Offered && claims > 1 {
+		claims--
+	}
+	if !s.Ended {
+		s.Record.Takeovers += claims
+	}
 }
 
 // mayRingOn reports whether an heir can go on with a call that is not answered. Below level 2 the owner may have been of a

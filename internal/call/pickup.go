@@ -113,7 +113,7 @@ func (p *pickup) settle(s *step) {
 		return
 	}
 	switch txn.Expired(&p.askAt, s.Now); {
-	case !s.Now.Before(p.Until):
+	case !s.TakenUntil().Before(p.Until):
 		p.giveUp(s, routing.Unavailable)
 	case !p.askAt.IsZero():
 	case p.Other == "":

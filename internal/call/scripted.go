@@ -123,7 +123,7 @@ func (p *scripted) direct(l *leg.Leg, spec *media.Spec) {
 
 func (p *scripted) world(s *step, l *leg.Leg) script.World {
 	return script.World{
-		Now: s.Now, Directory: s.Directory, View: s.View, Call: s.Record.ID, Tenant: p.Target.Tenant, Caller: l.Party, Deleted: s.outlives(p.Target.Tenant),
+		Now: s.Now, Backlog: s.Backlog, Directory: s.Directory, View: s.View, Call: s.Record.ID, Tenant: p.Target.Tenant, Caller: l.Party, Deleted: s.outlives(p.Target.Tenant),
 		Shown: s.shownTo(routing.Party{Tenant: p.Target.Tenant}, s.asCaller(l)),
 		Line: script.Line{
 			Anchor:    l.Audio.Anchor.Addr(),

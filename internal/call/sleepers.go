@@ -98,7 +98,7 @@ func (d *dialler) wake(s *step) {
 	if d == nil || len(d.Sleepers) == 0 {
 		return
 	}
-	d.Sleepers = slices.DeleteFunc(d.Sleepers, func(m *sleeper) bool { return txn.Due(m.Until, s.Now) })
+	d.Sleepers = slices.DeleteFunc(d.Sleepers, func(m *sleeper) bool { return txn.Due(m.Until, s.TakenUntil()) })
 	for _, m := range d.Sleepers {
 		switch {
 		case m.lookAt.After(s.Now):

@@ -32,7 +32,7 @@ type step struct {
 
 func (c *call) newStep(env *Env) *step {
 	s := &step{call: c, env: env, Turn: leg.Turn{
-		Now: env.Now, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
+		Now: env.Now, Backlog: env.Backlog, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
 	}}
 	s.Call = bridge{s}
 	s.hideNamesakes()
@@ -171,7 +171,7 @@ func (s *step) anchored(e Anchored) {
 
 // settle runs the timers, then moves every part as far as it can go. A part that moves may free another.
 func (s *step) settle() Effects {
-	if limit := s.lengthLimit(); txn.Expired(&limit, s.Now) {
+	if limit := s.lengthLimit(); txn.Expired(&limit, s.TakenUntil()) {
 		s.end(routing.TooLong, s.Now)
 	}
 	s.eachLeg(leg.Side.Tick)

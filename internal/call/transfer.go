@@ -150,7 +150,7 @@ func (s transfers) tick() {
 	case t == nil:
 	case t.Event == "" && s.inDoubt(s.Now):
 		s.withdraw()
-	case !txn.Expired(&t.Until, s.Now):
+	case !txn.Expired(&t.Until, s.TakenUntil()):
 		s.connectTarget()
 	case t.AsksAgain(s.Now):
 		s.out.Join = t.Other

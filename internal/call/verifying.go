@@ -76,7 +76,7 @@ func (v *verification) settle(s *step) {
 	if v == nil {
 		return
 	}
-	if txn.Expired(&v.Until, s.Now); !v.asked {
+	if txn.Expired(&v.Until, s.TakenUntil()); !v.asked {
 		v.asked, s.out.Requests = true, append(s.out.Requests, Verify{v.Invite})
 	}
 }

@@ -48,7 +48,7 @@ func (y *yielding) deadline() time.Time {
 func (y *yielding) settle(s *step) {
 	switch {
 	case y == nil:
-	case s.Ended || txn.Due(y.Until, s.Now):
+	case s.Ended || txn.Due(y.Until, s.TakenUntil()):
 		y.finish(s, routing.Unavailable.Status)
 	case !y.askAt.After(s.Now):
 		s.out.Join, y.askAt = y.Other, s.Now.Add(askAgain)

@@ -60,6 +60,8 @@ type World struct {
 	Now       time.Time
 	Directory directory.Directory
 	Legs      Legs
+	// Backlog is at most how long events have waited for the call. No ring time ends ahead of them.
+	Backlog time.Duration
 }
 
 // Tree is one hunt.
@@ -366,7 +368,7 @@ func (t *Tree) advance(w World, i int) bool {
 		b.stuck = stuck
 		return true
 	}
-	if t.ringsOut(i, w.Now) {
+	if t.ringsOut(i, w.Now.Add(-w.Backlog)) {
 		t.ringOut(w, i)
 		return true
 	}

@@ -85,7 +85,7 @@ func (d *Destination) failed(s Side) {
 		d.giveUp = time.Time{}
 	case d.giveUp.IsZero():
 		d.giveUp = s.Now.Add(namePatience)
-	case !s.Now.Before(d.giveUp):
+	case !s.TakenUntil().Before(d.giveUp):
 		s.Call.End(routing.AudioLost, s.Now)
 	}
 }

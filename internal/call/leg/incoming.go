@@ -353,20 +353,23 @@ func (in *Incoming) tick(s Side) {
 		return
 	}
 	// Every takeover restarts the transaction's timer, so this limit rests on what is stored.
-	if s.Unconfirmed() && s.Now.Sub(s.Life.Seen) > txn.Timeout+in.Outages {
+	if s.Unconfirmed() && s.TakenUntil().Sub(s.Life.Seen) > txn.Timeout+in.Outages {
 		s.Presence().vanish()
 	}
 	txn.Expired(&in.grace, s.Now)
 	txn.Expired(&in.remindAt, s.Now)
-	if txn.Expired(&in.Lapses, s.Now) {
+	if txn.Expired(&in.Lapses, s.TakenUntil()) {
 		s.Call.End(routing.Cancelled, s.Now)
 	}
-	if txn.Expired(&in.crossed, s.Now) {
+	if txn.Expired(&in.crossed, s.TakenUntil()) {
 		in.Finish(s, sipgo.StatusRequestPending)
 	}
-	if txn.Expired(&in.giveUp, s.Now) {
+	if txn.Expired(&in.giveUp, s.TakenUntil()) {
 		s.Note(Decided)
 		in.Finish(s, sipgo.StatusNotAcceptableHere)
+	}
+	if s.putsOff(in.Expires) {
+		return
 	}
 	switch in.Tick(s.Now) {
 	case txn.Resend:

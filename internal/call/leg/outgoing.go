@@ -419,14 +419,14 @@ func (o *Outgoing) clearUnanswered(s Side) {
 }
 
 func (o *Outgoing) tick(s Side) {
-	if o == nil {
+	if o == nil || s.putsOff(o.Expires) {
 		return
 	}
 	action := o.Tick(s.Now)
 	if s.Calling() && o.Location != nil && (action == txn.Resend && o.oversize.blamed() && s.datagrams() || action == txn.TimedOut && o.oversize.copies > 0) {
 		s.Call.TooLarge(s.Leg)
 	}
-	if overdue := txn.Expired(&o.GiveUp, s.Now); s.Calling() && (action == txn.TimedOut || overdue && !s.Call.Spares(s.Leg)) {
+	if overdue := txn.Expired(&o.GiveUp, s.TakenUntil()); s.Calling() && (action == txn.TimedOut || overdue && !s.Call.Spares(s.Leg)) {
 		noResponse(s)
 	}
 	switch action {

@@ -36,7 +36,7 @@ func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
 	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
 	s.Life.AllowPulses(!sparing && !s.Faxing() && (s.Trunk == "" || s.State == Up && s.Life.Silent() && s.Trunks.MayPulse(s.Trunk, s.LocalTag, s.Now)))
-	if s.Life.Tick(s.Now); txn.Due(s.Life.GoneAt(), s.Now) {
+	if s.Life.Tick(s.Now); txn.Due(s.Life.GoneAt(), s.TakenUntil()) {
 		if s.Life.Spoke(); s.State == Up { // One that stays has its time anew.
 			s.unanswered()
 		}

@@ -204,7 +204,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 
 func (q *Queue) tick(s Side) {
 	r := q.head()
-	if r == nil {
+	if r == nil || s.putsOff(r.Expires) {
 		return
 	}
 	switch r.Tick(s.Now) {

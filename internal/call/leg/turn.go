@@ -15,6 +15,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
 )
 
 // Call is all that a leg knows of its call, and all that it can do to it.
@@ -148,6 +149,8 @@ type Turn struct {
 	Home      path.Home
 	Trunks    Trunks
 	Call      Call
+	// Backlog is at most how long the events behind the step's have waited.
+	Backlog time.Duration
 	// FaultAt is the start of the outage of which the step's event tells, if it does.
 	FaultAt time.Time
 	// Arrived is set if the event is an end's message.
@@ -191,4 +194,13 @@ func (t *Turn) TrunkMoves(name string) bool {
 	trunk, _ := t.Directory.Trunk(name)
 	record, known := t.View.Trunks[name]
 	return known && (!t.View.Reachable(record.IP) || trunk.Register && record.Registering())
+}
+
+// TakenUntil returns a time before which the call has had all its events. A wait is given up as of then, since what it
+// waits for may have come.
+func (t *Turn) TakenUntil() time.Time { return t.Now.Add(-t.Backlog) }
+
+// putsOff reports whether a deadline has passed, while events that may have come before it still wait.
+func (t *Turn) putsOff(deadline time.Time) bool {
+	return txn.Due(deadline, t.Now) && !txn.Due(deadline, t.TakenUntil())
 }

@@ -57,7 +57,7 @@ func (s *Script) gather(w World, p Program, v *Verb) {
 	}
 	if c, is := p.(Confirming); is && c.Confirms() && s.Phase == waiting {
 		s.confirm(w)
-	} else if txn.Due(s.Until, w.Now) && (v.Urgent || v.For == 0 && s.Entry.Keys == "" || s.checkAnchor(w)) {
+	} else if s.ranOut(w) && (v.Urgent || v.For == 0 && s.Entry.Keys == "" || s.checkAnchor(w)) {
 		s.timeOut(w, p, v)
 	}
 }
@@ -114,7 +114,7 @@ func (s *Script) apologise(w World) bool {
 	switch {
 	case s.Keypad.Typed != "":
 		s.spoil(w)
-	case s.Phase == spoiled && txn.Due(s.Until, w.Now):
+	case s.Phase == spoiled && s.ranOut(w):
 		s.play(w, spoken.EnterAgain, apologising)
 	case s.Phase == apologising && s.played():
 		s.Keypad.Doubt = [2]time.Time{}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"stayline/internal/media"
-	"stayline/internal/sip/txn"
 )
 
 const (
@@ -48,7 +47,7 @@ func (s *Script) confirm(w World) {
 		if !s.checkAnchor(w) { // It may have only just come back.
 			return
 		}
-	case txn.Due(s.Until, w.Now):
+	case s.ranOut(w):
 		r.cut = true
 	default:
 		return

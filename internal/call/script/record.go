@@ -6,7 +6,6 @@ import (
 
 	"stayline/internal/call/routing"
 	"stayline/internal/media"
-	"stayline/internal/sip/txn"
 )
 
 const (
@@ -57,7 +56,7 @@ func (s *Script) record(w World, v *Verb) {
 	if r.heard.IsZero() || w.Line.Holding {
 		r.heard = w.Now
 	}
-	switch due := txn.Due(s.Until, w.Now); {
+	switch due := s.ranOut(w); {
 	case s.Phase == waiting:
 		if due || r.Lost || strings.Contains(s.Keypad.Typed, "#") || r.reported.Sub(r.heard) >= quietTime {
 			r.Tap.Until = media.InstantOf(w.Now)

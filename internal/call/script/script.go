@@ -54,6 +54,8 @@ type World struct {
 	Line  Line
 	// Held are the names that the script holds.
 	Held []string
+	// Backlog is at most how long events have waited for the call.
+	Backlog time.Duration
 
 	serial uint32
 	// Deleted says that Tenant has been deleted since the call reached it.
@@ -272,6 +274,9 @@ func (s *Script) suspend() {
 	}
 }
 
+// ranOut reports whether Until has passed, and the call has had all events that came before it.
+func (s *Script) ranOut(w World) bool { return txn.Due(s.Until, w.Now.Add(-w.Backlog)) }
+
 func (s *Script) wait(w World, v *Verb) {
 	typed := s.Keypad.Typed
 	s.Keypad.Typed = ""
@@ -280,7 +285,7 @@ func (s *Script) wait(w World, v *Verb) {
 		s.finish(Outcome{Keys: typed[at : at+1]})
 	case s.Phase == fresh:
 		s.enter(waiting, w.Now.Add(v.For))
-	case txn.Due(s.Until, w.Now):
+	case s.ranOut(w):
 		s.finish(Outcome{})
 	}
 }
@@ -292,7 +297,7 @@ func (s *Script) answer(w World, v *Verb) {
 		s.finish(Outcome{Failure: routing.Incompatible})
 	case w.Line.Deaf && !v.Lenient:
 		s.effects.Act = new(HangUp(routing.Incompatible))
-	case s.Phase == fresh && s.Answering && !s.Unheeding, txn.Due(s.Until, w.Now):
+	case s.Phase == fresh && s.Answering && !s.Unheeding, s.ranOut(w):
 		s.Unheeding = false
 		s.finish(Outcome{})
 	case s.Phase != closing && w.Line.Listening:
@@ -312,7 +317,7 @@ func (s *Script) request(w World, v *Verb) {
 		}
 	}
 	switch {
-	case txn.Due(s.Until, w.Now):
+	case s.ranOut(w):
 		s.finish(Outcome{Failure: routing.Unavailable})
 	case s.sent && !txn.Expired(&s.sendAt, w.Now):
 	case v.Kind == Asks:

@@ -51,7 +51,7 @@ func (o *Owner) endBroken(c *hosted) {
 		return
 	}
 	if c.unstarted() {
-		c.begin() // The remedy takes the place of its first step.
+		c.begin(o.env(c)) // The remedy takes the place of its first step.
 	}
 	tried, event := c.next, call.Broken{Adopted: c.adopted}
 	c.next++

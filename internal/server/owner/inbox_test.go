@@ -71,7 +71,7 @@ func TestAHangUpIsUnsavedWhileItWaitsAndWhileItIsWritten(t *testing.T) {
 	o.Deliver(peer.ToOwner{Call: c.id, HangUp: true})
 	c.busy = false
 	expect("in the queue", true, true)
-	c.begin()
+	c.begin(new(call.Env))
 	expect("in its step", true, true)
 	c.busy = false
 	expect("after its save", true, false)

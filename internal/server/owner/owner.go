@@ -108,7 +108,8 @@ type hosted struct {
 	near     netip.Addr // Where its phone is, and so where a carrier's anchor goes best.
 	planned  bool       // This epoch came by handover.
 
-	queue []call.Event
+	queue    []call.Event
+	progress progress
 	// busy is set from the start of a step until its effects are carried out, which may wait for the store.
 	busy      bool
 	sentAt    time.Time   // When they last were.
@@ -171,6 +172,7 @@ func (o *Owner) drop(c *hosted) {
 	for _, t := range []*loop.Timer{&c.tick, &c.saveSoon, &c.joinWait, &c.reinstall, &c.patience} {
 		t.Stop()
 	}
+	o.freeUninstalled(c)
 	o.stopJoining(c)
 	o.flushTrace(c)
 	o.stopShowing(c)

@@ -27,7 +27,8 @@ func (o *Owner) run(c *hosted) {
 			o.stepLater(c)
 			return
 		case len(c.queue) > 0:
-			o.apply(o.step(c, o.env(c), c.begin()))
+			env := o.env(c)
+			o.apply(o.step(c, env, c.begin(env)))
 		case c.heir != 0 && c.admitted() && !c.withholds() && !o.expectsAnswer(c):
 			o.handOver(c)
 		case c.saveDue && c.admitted() && c.background == nil:
@@ -41,13 +42,15 @@ func (o *Owner) run(c *hosted) {
 
 func (o *Owner) idle(c *hosted) bool { return o.runs(c) && !c.busy && !o.Outages.Suspended() }
 
-// begin takes the call's next event. Every step runs the timers, so no message waits out the saves of a Tick.
-func (c *hosted) begin() call.Event {
+// begin takes the call's next event, and sets the step's Backlog. Every step runs the timers, so no message waits out the
+// saves of a Tick.
+func (c *hosted) begin(env *call.Env) call.Event {
 	event := c.queue[0]
 	c.queue, c.busy = slices.Delete(c.queue, 0, 1), true
+	env.Backlog = c.progress.take(event, len(c.queue), env.Now)
 	if _, tick := event.(call.Tick); tick && len(c.queue) > 0 {
 		if _, message := c.queue[0].(call.Received); message {
-			return c.begin()
+			return c.begin(env)
 		}
 	}
 	return event
@@ -65,7 +68,7 @@ func (o *Owner) stepOn(last step) step {
 	c := last.call
 	env := o.env(c)
 	o.flushTrace(c)
-	effects := c.machine.Step(env, c.begin())
+	effects := c.machine.Step(env, c.begin(env))
 	effects.Save = true
 	effects.Follow(last.effects)
 	return c.outcome(effects, env.View.Level)

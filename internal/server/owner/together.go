@@ -35,7 +35,7 @@ func (o *Owner) stepTogether() {
 		if c.listed = false; o.idle(c) && len(c.queue) > 0 {
 			env := o.env(c)
 			env.Rand, env.Trunks = random, shared
-			steps, envs, events = append(steps, step{call: c}), append(envs, env), append(events, c.begin())
+			steps, envs, events = append(steps, step{call: c}), append(envs, env), append(events, c.begin(env))
 		}
 	}
 	o.Loop.Each(len(steps), func(i int) { steps[i] = o.step(steps[i].call, envs[i], events[i]) })

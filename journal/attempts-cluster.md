@@ -3,7 +3,10 @@
 | Fault | What was done | Result |
 |---|---|---|
 | SIP waits for ARP | A test on the kernel. The audit's seed was not repeated. | [Fixed](bugs/sip-waits-for-arp.md) |
-| A starved cluster loses calls | Five runs on two cores, one with patient ends | [Open](bugs/starved-cluster-loses-calls.md) |
+| A starved cluster loses calls | 25 runs on two cores, most with patient ends | Five causes are fixed, and it stays [open](bugs/starved-cluster-loses-calls.md) |
+| A crowded `boot-storm` missed 62 records, and others lost calls | Four servers, 12,000 phones and 400 calls on two cores with 8 busy loops, once with a8319ee8 and once with the fixes for starvation | Neither missed a record. a8319ee8 lost three calls to ends' timers, two of them on an address whose heir took 13 s to answer its connections. The run with the fixes lost none. They had four and three wrong bills, and the lab ran 25 s late or more. |
+| A starved drain of `harborline`, seed 280501, lost a call | That seed with five servers, 4,000 phones and 300 calls on two cores with 24 busy loops, once with the fix for standbys and once with all | No call or record was lost. They had three and two wrong bills, and the lab ran 37 s late or more. The first loss stays untraced. |
+| Under overload, a resume without SDP stayed on hold for 5.02 s after a crash | Two runs with three kills each: 150 calls, eight holds a call-minute and late offers at every end, on two cores with 12 and with 40 busy loops | It did not happen. With 40 loops, a call that was answered 3 s before a kill began with 7.8 s of silence, while its server's loop ran up to 4 s late. Both runs had the fix for [a starved standby](bugs/starved-standby-does-nothing-else.md). |
 | Resets after a long outage, and hints that do nothing for a busy connection | The audit, with `ss` on the phones' side | [Fixed](bugs/phone-whose-last-ack-was-lost-ignores-hints.md). [Other findings](bugs/long-outage-in-two-sites.md) stay open. |
 | A drain during a cut | Eight runs of its scenario | [Fixed](bugs/drain-during-cut-between-sites.md) |
 | A phone that gets no ICMP is unheard | Read | [Open](bugs/phone-unheard-after-outage.md); no further way was found |
@@ -31,4 +34,4 @@
 | A drain between subnets waits for no ringing call | Read | `wouldCut` already asks `Leaving` |
 | `stranded`, `mayGoUnheard`, `watchUnsaved` and the lamps' interval ask only whether an address is fixed | Read; they still do | Not attempted |
 
-These were not reached: a lone server beyond a cut that is fenced again and again; the collapse of a hundred servers; the old boot storms' records and calls;supervisors' gaps in a drain; the gaps and stale packets of large sites' drains; lamps around a site's loss; an address that changes its home; a false fence with `fixed`; and BGP after a majority's freeze.
+These were not reached: a lone server beyond a cut that is fenced again and again; the collapse of a hundred servers; supervisors' gaps in a drain; the gaps and stale packets of large sites' drains; lamps around a site's loss; an address that changes its home; a false fence with `fixed`; and BGP after a majority's freeze.

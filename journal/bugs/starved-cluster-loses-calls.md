@@ -43,4 +43,31 @@ The cluster hung up none of the three first, but it failed each of them. All wer
 - Two phones on TLS answered a re-INVITE 4.5 s before that stop, got no ACK, and hung up 32 s later. Their addresses' connections were adopted, but no request of an heir reached them, and they reconnected only 30 to 40 s later. Why those connections carried nothing was not found.
 - One phone's session timer ran out 22 s after that stop. The heir's re-INVITE had reached only the other end by then.
 
-No fix was tried. An heir repeats an ACK only just before its own re-INVITE or BYE, so whatever delays those delays the ACK too; sending it at the claim is worth a try.
+## Traced, and partly fixed
+
+Two scenarios on two cores repeat it. Both have `patience_s: [200, 210]`.
+
+- *Two faults* is `sites-cut-and-drain` in one site, with three members, 800 phones and session timers at 30% of ends. It has the drain and the loss from above, and 120 busy loops for 52 s.
+- *No fault* is `harborline-browsers` with four servers, three members, 6,000 phones, 1,200 calls and no faults. It has 12 busy loops for 90 s.
+
+They showed five faults of ours, each of which now has a fix and a test: [a standby that did nothing but extend its loans](starved-standby-does-nothing-else.md), [three ways in which slow saves outlasted an end's timers](slow-saves-outlast-an-ends-timers.md),
+and [a claim that could reset a connection during its adoption](crash-resets-phone-out-of-reach.md).
+
+| Saved calls lost | a8319ee8 | With the fixes |
+|---|---|---|
+| Two faults, seeds 5, 6 and 7, of about 210 calls | 8, 4, 3 | 5, 0, 2 |
+| No fault, of about 2,070 calls | 16 | 19 |
+
+Each pair ran at the same time. Runs vary more than the builds do, so these figures prove no gain. At other times a8319ee8 lost 10 and 41 with two faults, and 16 and 2 with none.
+Builds with some of the fixes lost 0, 3, 13 and 42 with two faults, and 3 and 7 with none. The runs with 41 and 42 shared their cores with other runs.
+
+### What is left
+
+In every loss that was read, an end's own timer ran out. Saves took up to 11 s, and a takeover needs several writes in a row.
+
+- A session of 90 s leaves 15 s between its refresh and its expiry, and a call was without an owner for longer. An earlier refresh was not tried, since RFC 4028 recommends half the interval.
+- The lab's phones give a connection up when a request or a keep-alive has had no answer for 10 s, and most then stay away for 30 to 90 s. A starved heir took up to 13 s from the fault until it could answer. That probably explains the adopted connections that carried nothing.
+- An end's own re-INVITE can still wait for over 32 s, behind a late loop and two or three saves.
+
+With two faults, up to three calls were also still up when a run with the fixes ended, and one had no record yet. In those that were read, a phone on TLS had hung up and its BYE had not reached the call.
+With no fault, some browsers never finished their handshakes, and stayed silent for the whole call. That was not traced.

@@ -3,32 +3,36 @@
 | The fault | What was run | Result |
 |---|---|---|
 | A silent party that vanishes is billed until a later fault. | New stories, and the silent seeds | [Fixed](bugs/vanished-end-on-a-connection-billed-to-a-fault.md#the-shorter-bill), but for the seconds before it counts as silent. |
-| A silent party that goes without a BYE, or a holder without a connection, is billed up to 30 s short. | The same | Unchanged. That page has the proof that only a probe each second can do better. |
+| A silent party that goes without a BYE, or a holder without a connection, is billed up to 30 s short. | The same | [Fixed](bugs/silent-end-without-a-pulse-billed-short.md) for every end that gets pulses. A holder without a connection is unchanged. |
 | The simulation's judge allowed bills up to 32 s too long, and 4.5 s too short on a connection. | The seeds | The first allowance is gone, and the second is 1.5 s. |
 | It allowed a doubt for any server's alarm or fault. | The seeds | An alarm must now be of the end's own server. A fault on any node still permits a doubt for a callee invited during it. Three narrower rules each failed some seeds, the last only office seeds 88 and 165, with doubts of 1.6 and 1.7 s on right bills. I did not trace those, and left that rule as it was. |
 | No simulated call reached another tenant. | `TestNeighbourSeeds`, on 1,500 seeds | It passes a call through transfers, menus, queues, pickups and parking, and found no bug. It fails when a moved leg's time is made to count twice. |
 | Early media is billed before its 200. | A unit test, and the seeds | [Fixed](bugs/early-media-billed-before-its-200.md). |
 | A call that is written off gives no `call.ended`. | A story | [Fixed](bugs/written-off-call-never-ends-in-events.md). |
-| Rare seeds have a short bill or a needless doubt. | The old seeds and fresh ones | [Open](bugs/wrong-bills-in-rare-seeds.md#other-seeds), in other seeds. |
-| The step's clock has the same type as a time on the wire. | Two stories | [Fixed](bugs/steps-clock-in-records.md) for messages that arrive. |
+| Rare seeds have a short bill or a needless doubt. | The old seeds and fresh ones | [Open](bugs/wrong-bills-in-rare-seeds.md#the-seeds-that-are-open-now), in other seeds. |
+| The step's clock has the same type as a time on the wire. | Seven stories | [Fixed](bugs/steps-clock-in-records.md). |
 | A placed call whose first save spans an outage never rings. | Only read | Such a call now has [a deadline](bugs/centre-order-in-outage-gives-empty-record.md), and is refused as `overloaded`. |
 | A party that first mutes in a fault has no doubt. | No stop before an outage's end counted as a witness, on 200 silent seeds | Not taken. Four more bills had a doubt, and seed 167 failed for a needless one. |
 | A vanished end that accepts OPTIONS and BYE for any dialog is billed until our BYE. | Every silent end's stack was tested, and such a stack's 200 to BYE proved nothing, on the same seeds | Not taken. Seed 115 failed, and I did not trace it. |
 | Packet counts leave out a leg's last 5 s. | Each record waited for a last report, on the same seeds | They passed. It is not taken, since I neither checked the counts nor measured the wait. |
 | The audit's seed 503 found a doubt of 36 s on a right bill. | Its history was read. | The carrier's BYE went to a dead server for all of its 32 s. That is [the hold that nobody heard](bugs/wrong-bills-in-rare-seeds.md#a-hold-that-nobody-heard), which the manual states and the audit's judge does not know. Both are unchanged. |
 
-## The judge's allowance for an end without a pulse
+## Later stories and runs
 
-`passesForUnseen` lets the simulation's judge accept short bills that it refused before. These were tried without it.
+The lab ran on four cores, so each scenario was scaled down. A pass at that size does not show that the fault is gone at full size.
 
-| The system | Seeds that fail, of the first 200 silent ones | Of 1,000 from 98000000 |
+| The fault | What was run | Result |
 |---|---|---|
-| As it is | 1 | 5 too short, 2 too long |
-| Bills such an end until the fault | 22, with 34 bills too long | Not run |
-| Gives every silent end a pulse, carriers too | 0 | 1 too short, 6 too long |
-
-All three were run before an end with a pulse was billed 0.35 s less, which mends the first row's two long ones.
-Pulses for all cut the short bills of those 1,000 seeds from 1,199 to 647 of 5,775. But they would go over a carrier's rate, and cannot help an end that ignores OPTIONS. So the allowance stays.
+| The judge's allowance `passesForUnseen` accepted short bills. | It was removed. | [Fixed](bugs/silent-end-without-a-pulse-billed-short.md). In 1,000 silent seeds from 98000000, short bills fell from 1,199 to 619 of 5,775, and none is too long. |
+| A connection that stalls for under 1.2 s gives a wrong bill with no doubt. | 30 stories | [Fixed](bugs/short-stall-bills-a-holder-long.md) for an end that talks or gets pulses. |
+| An unreadable call is billed nothing, and its ends get no BYE. | Two stories | [Fixed](bugs/written-off-call-billed-nothing.md), but for the BYE where no part of it can be read. |
+| `silent_ms` is wrong around a cut from the phones, or a drain after one. | Five stories | [Fixed](bugs/silence-misses-a-cut-before-a-handover.md). |
+| Bills were wrong with slow disks. | The scenario of `gray-slow-disks-stall-takeover`, three times | Two runs failed. [Two causes are fixed](bugs/slow-saves-misdate-an-heirs-bills.md), and one is left. No re-INVITE was missing. |
+| Bills were short when a rack of a hundred servers was lost. | `growth` with 9 servers, of which one and then three are lost, and 700 short calls | It passed. Two tries with 16 servers overloaded the cores. |
+| Calls of 2 to 3 s without SDP were billed nothing on crowded cores. | An outage of 11 s, with 60% of ends making late offers, alone and beside another run | Alone it passed, with 990 calls. Crowded, the run was void and had eight wrong bills, one of 31 ms for 2.1 s. In the three that I read, the lost owner had last vouched for its calls 3 s before the fault, and the doubt covered the truth. Unchanged. |
+| A record was unexpected after a drain on a crowded machine. | Two drains with 1,018 calls, many of them transferred | It passed. My first scenario drained two of three members, and so showed nothing. |
+| An address that goes home between sites gives a needless doubt. | `sites-quarter`, seed 152886, with 4 servers and 1,938 short calls | No bill was wrong. One call had a gap of 400 ms in the drain. |
+| Five older seeds stopped failing without a traced cause. | Each one's plan, with 100 streams of random numbers | All five seeds pass, and four plans pass in every stream. That of silent 18046692 fails in 6 of 400, by up to 1.3 s within the doubt. In the four that I read, [a pulse was lost just before the fault](bugs/wrong-bills-in-rare-seeds.md#the-seeds-that-are-open-now). |
 
 ## Not attempted
 
@@ -37,10 +41,6 @@ These were at most read.
 | The fault | Note |
 |---|---|
 | After a long outage a refused call may be written after an export's `complete:`. | The oldest heartbeat of the unfenced servers could bound that time. |
-| `silent_ms` is wrong around a cut from the phones, a drain after one, or an address that lapses. | |
-| A connection that stalls for under 1.2 s gives a wrong bill with no doubt. | |
-| An unreadable call is billed nothing, and its ends get no BYE. | |
-| Bills were short on a hundred servers, on crowded cores, with slow disks, and for legs whose BYE came late. | |
-| Records were unexpected after a drain on a crowded machine, and at 1,800 calls a second. | |
-| An address that goes home between sites gives a needless doubt. | |
-| Five older seeds stopped failing without a traced cause. | |
+| `silent_ms` is wrong for an address that lapses, and was once 1 s for two calls that had just been answered. | |
+| Bills were short for legs whose BYE came late. | |
+| Records were unexpected at 1,800 calls a second. | |

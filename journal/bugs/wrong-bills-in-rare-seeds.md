@@ -154,3 +154,13 @@ These two are fixed, and `TestHeirBillsFromWhatWasKeptOrSaved` plays them.
 | Drain 91000942, and the caller of office 95000331 | A caller whose first sign comes 1.25 to 1.75 s after the 200 may have had any of three copies. It is billed from 0.875 s, which is within a second of each. The start used to be up to 1.5 s late, with no doubt unless there was a fault. |
 | The callee of office 95000331 | Likewise, a callee that answered within a known 1.6 s is billed from 0.9 s into that, if its bill then needs no doubt. |
 | Answered 95000557 | The old anchor had reported the caller's audio, but the owner threw away the reports of anchors that it had removed. That is why the earlier attempt changed nothing. They now reach the call, and can date its answer. |
+
+### The seeds that are open now
+
+About 13,000 further seeds of all kinds had five failures. One was [a bill with no doubt](moved-audio-taken-for-a-hang-up.md), and one a queue's wait that a new fix dated twice. Both are fixed. These three are within their doubts.
+
+| Seed | Cause | What was tried |
+|---|---|---|
+| Silent 52000372, 1.15 s more than could be known | A pulse's answer is lost 0.48 s before a fault, and the end goes then. | An end no longer counts as pulsed once a pulse is repeated, which mends a longer gap (`TestAPulseThatIsBeingRepeatedVouchesForNothing`). Before that the owner has nothing to save. |
+| Loan 47000132, a callee's leg 1.9 s short | Its 200 reaches an heir that can send nothing for 2 s. | Only read. |
+| Neighbour 47000106, a needless doubt | A callee on TCP answers 20 ms after a server is lost. | Only read. |

@@ -148,7 +148,8 @@ func (s Recovery) doubtStop() {
 func (s Recovery) Repair(reinvite bool) {
 	s.doubtStop()
 	audio := &s.Audio
-	if !s.View.Reachable(audio.Onward.Addr()) {
+	if audio.Onward.IsValid() && !s.View.Reachable(audio.Onward.Addr()) {
+		s.Life.MayHaveMoved()
 		audio.Onward = netip.AddrPort{}
 	}
 	if audio.Anchor.IsValid() && !s.View.Reachable(audio.Anchor.Addr()) {

@@ -50,7 +50,7 @@ func (w *Watch) TakeNews() News {
 			is.silence != was.silence || !is.lastSign.Equal(was.lastSign) ||
 			is.disowned != was.disowned || sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
 		SaveNow: found && w.Seen.After(w.Back()) || was.start.IsZero() != is.start.IsZero() || sooner > txn.T1 ||
-			stopped && is.touch != InTouch || was.silence == Unwatched && is.silence == Pulsed && w.probes.last.seq != w.pulse.seq,
+			stopped && is.touch != InTouch || was.silence == Unwatched && is.silence == Pulsed && (w.probes.last.seq != w.pulse.seq || w.pulse.repeated == w.pulse.seq),
 		Returned: found || is.touch == InTouch && was.touch != InTouch,
 	}
 }

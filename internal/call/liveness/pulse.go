@@ -107,6 +107,8 @@ func (w *Watch) AllowPulses(allowed bool) {
 	case !w.Answered() || !w.GoneBy.IsZero() || w.Touch() != InTouch:
 	case !w.audio.silent():
 		w.Silence = NotSilent
+	case w.pulse.repeated == w.pulse.seq && !w.pulse.pending.Earliest().IsZero():
+		w.Silence = Unwatched
 	case allowed && w.pulse.replies && !w.probes.insisting && !w.probes.deciding:
 		w.Silence = Pulsed
 	case allowed && (w.audio.expected || w.Silence == Pulsed) && w.pulse.failed < pulseTries && !w.probes.insisting && !w.probes.deciding:

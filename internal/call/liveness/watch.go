@@ -92,6 +92,9 @@ func (w *Watch) DoubtStop(o Outage) {
 // MoveAnchor is InterruptReports for a move of the anchor's address.
 func (w *Watch) MoveAnchor(o Outage) { w.audio.addLapse(lapse{o, moved}) }
 
+// MayHaveMoved notes that the end may have taken its audio to an anchor that is now lost. No stop at its old one then dates its leaving.
+func (w *Watch) MayHaveMoved() { w.findings |= pauses }
+
 // OpenAnchor notes that the end is being given an anchor, which has heard nothing from before.
 func (w *Watch) OpenAnchor(now time.Time) { raise(&w.audio.openedAt, now) }
 

@@ -80,6 +80,8 @@ type call struct {
 	// Rounds counts the calls with this one's two numbers that a program has answered, since they may be a loop.
 	Rounds Scope `cbor:"213,keyasint,omitempty" level:"3"`
 
+	Retry *retry `cbor:"231,keyasint,omitempty" level:"3"`
+
 	// Offered says that its owner has given it up, so that the next epoch is no takeover.
 	Offered bool `cbor:"70,keyasint,omitempty"`
 
@@ -122,7 +124,7 @@ func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, 
 
 func (c *call) Deadline() time.Time {
 	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Yielding.deadline(), c.alarmsDeadline(), c.Script.deadline(), c.Recorders.deadline(), c.Watch.Deadline(), c.Verifying.deadline())
-	next = txn.Earliest(next, c.unpublished.since)
+	next = txn.Earliest(next, c.unpublished.since, c.Retry.deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
 			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)

@@ -309,6 +309,8 @@ type Machine interface {
 	Absorbed() []ident.CallID
 	// Claims reports whether the message belongs to one of the call's legs.
 	Claims(message sipgo.Message) bool
+	// TriedAgain returns the trunk whose second try of this call the message begins or cancels, or "". That has its RetryID.
+	TriedAgain(message sipgo.Message, flow sip.Flow) (trunk string)
 	// Deadline is when the call next needs a Tick; zero for never.
 	Deadline() time.Time
 	// Anchors are the anchors that the call needs now, and those of ends that are being cleared, muted. One that has left the list is removed.

@@ -174,6 +174,9 @@ func (s *step) settle() Effects {
 	if limit := s.lengthLimit(); txn.Expired(&limit, s.TakenUntil()) {
 		s.end(routing.TooLong, s.Now)
 	}
+	if txn.Due(s.Retry.deadline(), s.Now) {
+		s.Retry = nil
+	}
 	s.eachLeg(leg.Side.Tick)
 	transfers{s}.tick()
 	s.settlePlacing()
@@ -240,7 +243,7 @@ func (s *step) effects() Effects {
 			l.Saved()
 		}
 	}
-	out.Save, out.SaveSoon, out.Done = saving == leg.SaveFirst, saving == leg.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil
+	out.Save, out.SaveSoon, out.Done = saving == leg.SaveFirst, saving == leg.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil && s.Retry == nil
 	out.Send, out.Locate, out.Resolve, out.Allocate, out.Ask = s.Messages, s.Phones, s.Hosts, s.Allocations, s.Reports
 	out.Stays = s.Stays
 	out.Deferrable = out.onlySaves() && s.unmade == nil && s.referredAt.IsZero() // Those last only until the next step.
@@ -278,6 +281,7 @@ func (s *step) endAt(why routing.Failure, at wiretime.Time) {
 	for _, l := range s.Legs {
 		if l.In.Unanswered() {
 			l.Place.Refusal = why.Status
+			s.expectRetry(l, why)
 			l.In.Finish(s.On(l), why.Status)
 		}
 		s.leave(l)

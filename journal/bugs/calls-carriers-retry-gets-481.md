@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** The second try does not ring. Only its branch tells it from a late copy, and the ledger keeps nothing of an ended call but its id.
+**What was left.** [The second try did not ring](calls-carriers-second-try-does-not-ring.md).

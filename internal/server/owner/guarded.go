@@ -12,6 +12,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
+	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
 )
 
@@ -64,6 +65,10 @@ func (g *guarded) Acknowledge(env *call.Env, message call.Received) []call.Messa
 
 func (g *guarded) Claims(message sipgo.Message) bool {
 	return get(g, func() bool { return g.machine.Claims(message) })
+}
+
+func (g *guarded) TriedAgain(message sipgo.Message, flow sip.Flow) string {
+	return get(g, func() string { return g.machine.TriedAgain(message, flow) })
 }
 
 func (g *guarded) Absorbed() []ident.CallID     { return get(g, g.machine.Absorbed) }

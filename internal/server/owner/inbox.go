@@ -63,7 +63,9 @@ func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
 		}
 		o.feed(c, received.Received())
 	}
-	switch {
+	switch trunk := c.machine.TriedAgain(received.Message, received.Flow); {
+	case trunk != "" && !received.Rerouted:
+		o.Router.TryAgain(message, trunk)
 	case c.machine.Claims(received.Message):
 		feed()
 	case !received.Rerouted:

@@ -90,3 +90,5 @@ func TestACallerWhoWaitsForASaveGetsOnlyTheNewestHint(t *testing.T) {
 		t.Errorf("it is to get %v", c.queue)
 	}
 }
+
+func (claiming) TriedAgain(sipgo.Message, sip.Flow) string { return "" }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/call/order"
@@ -16,6 +18,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/server/part"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/txn"
 )
 
@@ -248,14 +251,33 @@ func (r *Router) ownerless(message peer.ToOwner) {
 	case message.Told != nil && message.Told.Order != nil:
 		r.Route(peer.ToOwner{Call: message.Told.From, Told: new(message.Told.Reply(message.Call, order.Answer{Refusal: order.Ended}))})
 	case message.SIP != nil && message.SIP.Challenge != nil:
-		r.undelivered(message)
+		r.stray(message)
 	case message.SIP != nil && !message.SIP.Rerouted:
-		r.Reroute(message, func() {
-			for _, answer := range call.Stray(r.View, message.SIP.Message, message.SIP.Flow) {
-				r.Reply(answer.Packet)
-			}
-		})
+		r.Reroute(message, func() { r.stray(message) })
 	}
+}
+
+func (r *Router) stray(message peer.ToOwner) {
+	switch {
+	case call.RetryID(message.Call, message.SIP.Message) != message.Call:
+		r.TryAgain(message, "")
+	case message.SIP.Challenge != nil:
+		r.undelivered(message)
+	default:
+		for _, answer := range call.Stray(r.View, message.SIP.Message, message.SIP.Flow) {
+			r.Reply(answer.Packet)
+		}
+	}
+}
+
+// TryAgain brings a first INVITE or its CANCEL to the second try of the call that it names. Only an INVITE whose trunk is
+// given can begin that.
+func (r *Router) TryAgain(message peer.ToOwner, trunk string) {
+	again := *message.SIP
+	if again.Caller = nil; trunk != "" && again.Message.CSeq().MethodName == sipgo.INVITE {
+		again.Caller = &auth.Caller{Trunk: trunk}
+	}
+	r.Route(peer.ToOwner{Call: call.RetryID(message.Call, again.Message), SIP: &again})
 }
 
 // Reroute passes a message to the calls that took a leg from the one that its tag names. If there is none,

@@ -23,7 +23,7 @@
 | The page's phone once heard no music. | Its test, with refusals planted | [The likely cause is fixed](bugs/page-phone-does-not-repeat-hold.md). |
 | An offer reuses the number of `red`. | Chromium, but not Firefox or Safari | [Fixed](bugs/browser-offer-rebinds-red.md). |
 | A handshake took 2.9 s when its address moved just after the answer. | Read | Not fixed. `takeDTLS` drops a source that is neither checked nor saved, so a new holder waits for the next check. Taking DTLS from the signalling's address would end the wait, but anybody behind the same NAT could then spoil a handshake, since the first ClientHello is final. |
-| `close_notify` is ignored, and repeated flights keep their numbers. | Read | Not fixed. The alert can be believed only with the DTLS keys, which are not stored. New numbers would have to rise across holders, so each copy would need a save. |
+| `close_notify` is ignored, and repeated flights keep their numbers. | New tests, and a script with Chromium | [Fixed](bugs/browser-closed-tab-keeps-its-peer-waiting.md). |
 
 ## Other calls
 
@@ -37,7 +37,7 @@
 | A resume without SDP stayed on hold for 5.02 s after a crash under overload. | Nothing beyond that audit's surge with a loss, whose longest silence was 869 ms | Not explained. |
 | A session was not two-way in an outage of the store. | `outage-at-peak --seed 630056` did not show it. `TestACalleeWhoseAnswerAnOutageHoldsUpHasItSoonAfterwards` builds a state that fits. | In a call without an offer, the callee's answer is in our ACK, which no server may send in an outage. It comes within 5 s of the end, but the lab allows 10 s in all. That this was the lab's case is not proved. |
 | An end got a probe's re-INVITE and a takeover's in a surge. | The audit above, which had no such finding. Seed 811 was not run again. | Not fixed. A probe is not saved, so an heir cannot know of it, and its own re-INVITE asks about the time since. |
-| A carrier's second try after a 503 does not ring. | Read | Not fixed. Only its branch tells it from a late copy, and a copy by another path has another branch too. Letting it ring would ring phones for callers who were refused. |
+| A carrier's second try after a 503 does not ring. | A new test and a script | [Fixed](bugs/calls-carriers-second-try-does-not-ring.md) where a lost server caused the 503. |
 | A phone rings for a caller that was refused or has given up. | Read | Not fixed. A refusal must work without the store, so it dies with its server. Bytes that a sender's kernel has held back are the same as fresh ones. |
 | A slow reader loses its queued messages in a drain, and a key by INFO gets 500 in a blip. | Nothing | Not reached. |
-| Five gaps against the RFCs | Read, for `early-only` alone | Not fixed. Heeding that would fail a transfer whose target answers at that moment, which now goes through. |
+| Five gaps against the RFCs | A new test for each | [Four are fixed](bugs/sip-gaps-against-the-rfcs.md). [The fifth is open](bugs/transfer-rebinds-payload-number.md) after an attempt that failed. |

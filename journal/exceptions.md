@@ -55,7 +55,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | The archive, and the ledger's calls without SRTP keys, are not sealed: a member's disk shows who called whom. | **Open.** Seal them as the provisioning is. That helps only while the secret is on another disk, so encrypt the disk. |
 | A backup holds digest hashes and trunks' passwords unencrypted, in a file that only its owner can read. | **Open.** It should take a passphrase. |
 | A phone's own realm is visible in its challenge. | **Unavoidable.** Digest needs the realm, and the imported hash fixes it. |
-| A hidden caller's number is only in the trace, which is in one server's memory. | No leak, but a loss: a malicious caller cannot be named later without HEP. **Open.** A field for operators alone would close it. |
+| A hidden caller's number is only in the trace, which is in one server's memory. | No leak, but a loss: a malicious caller cannot be named later without HEP. [Fixed](bugs/hidden-callers-number-is-lost.md) by a field for operators alone. |
 
 ## Where the manual narrows the specification
 

@@ -36,7 +36,7 @@ Asking a browser by UPDATE without SDP would spare pages without the handler in 
 One lead could leak: traces showed a mobile's `pn-prid`. They now hide it. Those below have not been tried. The first can end a call, and the rest lose no data and give no wrong answer.
 
 - The parser drops a browser's `red`, so `ClearOf` does not see its number. Firefox's and Safari's rules for numbers were not tried.
-- A browser's DTLS `close_notify` is ignored. It could clear the peer of a closed tab at once.
+- A browser's DTLS `close_notify` is ignored. It could clear the peer of a closed tab at once. This and the next [have since been fixed](bugs/browser-closed-tab-keeps-its-peer-waiting.md).
 - Repeated flights keep their records' sequence numbers, where RFC 6347 §4.2.4 has new ones. A client that got a record but threw its message away would take the copy for a replay.
 - With BGP, while no server has an IPv6 session, all count as unfit. IPv4 calls outlive a loss, but nothing is lent and a drain is refused. No test keeps this.
 - Not run: IPv6, fixed addresses, NAT, two sites, baresip, push, and real signatures. Signing, verifying and `Supersede` were only read, and no disk was slowed to make saves overlap.

@@ -28,8 +28,9 @@ type stubborn struct {
 	rounds *int
 }
 
-func (stubborn) Ringing(int) bool   { return false }
-func (stubborn) Lingering(int) bool { return false }
+func (stubborn) TakenUntil() time.Time { return time.Time{} }
+func (stubborn) Ringing(int) bool      { return false }
+func (stubborn) Lingering(int) bool    { return false }
 
 func (l stubborn) Dial(_ int, attempt hunt.Attempt) {
 	*l.rounds++

@@ -43,6 +43,8 @@ type Legs interface {
 	Responded(branch int) bool
 	// Lingering reports whether one whose address was lost is still being cancelled.
 	Lingering(branch int) bool
+	// TakenUntil returns a time before which all their responses have been taken. No ring time ends ahead of it.
+	TakenUntil() time.Time
 	Dial(branch int, attempt Attempt)
 	Cancel(branch int)
 	// Look asks where a phone or the host of a URI is. The answer goes to Branch.Found.
@@ -60,8 +62,6 @@ type World struct {
 	Now       time.Time
 	Directory directory.Directory
 	Legs      Legs
-	// Backlog is at most how long events have waited for the call. No ring time ends ahead of them.
-	Backlog time.Duration
 }
 
 // Tree is one hunt.
@@ -368,7 +368,7 @@ func (t *Tree) advance(w World, i int) bool {
 		b.stuck = stuck
 		return true
 	}
-	if t.ringsOut(i, w.Now.Add(-w.Backlog)) {
+	if t.ringsOut(i, w.Legs.TakenUntil()) {
 		t.ringOut(w, i)
 		return true
 	}

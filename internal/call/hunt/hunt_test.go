@@ -18,6 +18,7 @@ type office struct {
 	ringing map[int]string
 }
 
+func (o *office) TakenUntil() time.Time              { return o.Now }
 func (o *office) Ringing(branch int) bool            { return o.ringing[branch] != "" }
 func (o *office) Overdue(int) bool                   { return false }
 func (o *office) Rang(int) bool                      { return false }

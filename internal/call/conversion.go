@@ -82,3 +82,13 @@ func (d *dialler) offerMore(s *step, l *leg.Leg) bool {
 	s.leave(l)
 	return true
 }
+
+// learnsCodecs reports whether a queue's caller is still being asked for a common codec, before any agent is offered what it has
+// named. That is for one that has only answered, since an answer often names just one of an end's codecs.
+func (s *step) learnsCodecs(waiting *leg.Leg) bool {
+	if !s.offering() || !waiting.Ours || !waiting.Deaf() {
+		return false
+	}
+	s.widenCaller()
+	return waiting.Session.Tried(s.Now) != nil && !waiting.Session.RefusesChange
+}

@@ -224,9 +224,14 @@ func (d *dialler) prepareInvites(s *step) {
 	if d.doubtsCaller = d.doubtsCaller && waiting.AskedIfWaiting() && !s.outlastsOutages(); d.doubtsCaller {
 		return
 	}
-	billed := func(l *leg.Leg) bool { return l.State == leg.Preparing && l.Trunk != "" && !l.Place.Emergency }
+	billed := func(l *leg.Leg) bool {
+		return l.State == leg.Preparing && l.Trunk != "" && !l.Party.Feature && !l.Place.Emergency
+	}
 	if d.outlasted && awaitsAnswer(waiting) && !s.outlastsOutages() && s.findLeg(billed) != nil {
 		s.end(routing.ServerLost, s.Now)
+		return
+	}
+	if s.learnsCodecs(waiting) {
 		return
 	}
 	unready := func(l *leg.Leg) bool { return l.State == leg.Preparing && !l.Audio.Anchor.IsValid() }

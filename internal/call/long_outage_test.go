@@ -80,3 +80,19 @@ func TestACallRingsOnThroughALongOutageThatBeginsInItsTakeover(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestACallThatRangThroughALongOutageStillReachesAFeatureServersMailbox(t *testing.T) {
+	throughEachOutage(t, func(w *world, stop func(time.Duration)) {
+		w.provision(func(f *directory.File) {
+			office(f)
+			f.Tenants[0].Phones[1].Forward = &directory.Forward{NoAnswer: "trunk:pbx/voicemail"}
+		})
+		pbx := w.carrier("pbx")
+		w.phone("100").Dial("101")
+		w.rings(w.phone("101"))
+		w.wait(time.Second)
+		stop(40 * time.Second)
+		w.wait(4 * time.Minute)
+		expect(w, "the feature server's calls", len(pbx.Calls), 1)
+	})
+}

@@ -85,9 +85,9 @@ func (p *scripted) offer(s *step, v *script.Verb) {
 	s.startHunt(s.leg(p.For), agents, p.Hops, p.Diversions)
 }
 
-// widenCaller asks a caller once for a common codec, when an agent has none of its own.
-func (s *step) widenCaller(why routing.Failure) {
-	if l := s.leg(s.Script.For); s.offering() && why == routing.Incompatible && l.Deaf() && l.Session.Trial.Codecs == nil {
+// widenCaller asks a caller once for a common codec. Any failed offer calls for that, since carriers refuse codecs in many ways.
+func (s *step) widenCaller() {
+	if l := s.leg(s.Script.For); s.offering() && l.Deaf() && l.Session.Trial.Codecs == nil {
 		l.Session.Try(leg.PlayerOffer, s.Now, s.Now.Add(JoinTime))
 	}
 }

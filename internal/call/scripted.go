@@ -209,7 +209,7 @@ func (p *scripted) bars(dir directory.Directory, reached routing.Target) bool {
 
 // failScript gives the script the outcome of a hunt or a pickup that has found nobody.
 func (s *step) failScript(why routing.Failure) {
-	s.widenCaller(why)
+	s.widenCaller()
 	s.Script.Fail(why)
 	s.settleScript()
 }

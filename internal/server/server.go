@@ -135,9 +135,9 @@ func (s *Server) wire(cfg Config) {
 	effects := takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
 		Reserve: cfg.Relay.Reserve,
-		Fenced: s.fenced,
-		Order:  func(order peer.ToHolder) { s.orders.Submit(order) },
-		Claim:  func(bids []takeover.Bid) { s.owner.Claim(bids) },
+		Fenced:  s.fenced,
+		Order:   func(order peer.ToHolder) { s.orders.Submit(order) },
+		Claim:   func(bids []takeover.Bid) { s.owner.Claim(bids) },
 	}
 	if cfg.Undelivered != nil {
 		effects.AskDelivery = func(to ident.Incarnation, question peer.Delivery) { s.tell(to, peer.Message{AskDelivery: &question}) }

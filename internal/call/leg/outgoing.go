@@ -112,6 +112,9 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	if waiting.State == Up && !o.Narrow {
 		// The waiting end can be offered another codec, if the new one has none of those in use.
 		codecs = waiting.Session.Wants().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
+		if waiting.Session.Trial.Codecs != nil { // A queue has moved it from a codec that may be the agent's only one.
+			codecs = codecs.With(waiting.Session.Named())
+		}
 		if len(codecs.Keypad()) > 0 { // Keys must have the rate of the speech (RFC 4733 §2.1).
 			codecs = codecs.WithRenumbered(PlayerOffer.Keypad())
 		}

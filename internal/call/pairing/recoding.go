@@ -7,22 +7,14 @@ import (
 	"stayline/internal/sip/sdp"
 )
 
-// Recoding moves two legs to a codec that can be recorded. One is asked, once, for those that the other may have, and the
+// Recoding moves two legs to a codec that can be recorded. One is asked, once, for those that the other has named, and the
 // other follows only if it agrees. So they never lose the codec that they share.
 type Recoding struct {
 	Asked leg.ID `cbor:"1,keyasint,omitempty"`
 	Over  bool   `cbor:"2,keyasint,omitempty"`
 }
 
-// likely returns the recordable codecs for which b is asked. An answer often names only one of an end's codecs, so two ends that
-// have only answered may have G.711 without having said so.
-func likely(a, b *leg.Leg) sdp.Codecs {
-	named := a.Session.Named()
-	if a.Deaf() && a.Ours && b.Ours {
-		named = named.With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
-	}
-	return leg.Playable(named)
-}
+var laws = sdp.Codecs{sdp.PCMU, sdp.PCMA}
 
 // Settle is for each step in which the legs talk. The asking lapses at until.
 func (r *Recoding) Settle(a, b *leg.Leg, now, until time.Time) {
@@ -34,11 +26,13 @@ func (r *Recoding) Settle(a, b *leg.Leg, now, until time.Time) {
 	}
 	switch tried := b.Session.Tried(now); {
 	case r.Asked == 0:
-		if wanted := likely(a, b); wanted != nil {
+		if wanted := leg.Playable(a.Session.Named()); wanted != nil && a.Session.Codecs().Shared(b.Session.Codecs()) != nil {
 			r.Asked = b.ID
 			b.Session.Try(wanted, now, until)
 		}
 	case b.Session.Mismatches(tried):
+	case tried != nil && b.Session.RefusesChange && a.Ours && len(tried.With(laws)) > len(tried): // An answer often names one law of two.
+		b.Session.Try(tried.With(laws), now, until)
 	case tried != nil && !b.Session.RefusesChange && !a.Session.Try(b.Session.Wants(), now, until) && a.Session.Mismatches(b.Session.Wants()):
 	default:
 		r.Over = true

@@ -42,10 +42,16 @@ type backlog struct{ trickle }
 
 func (b backlog) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, error) {
 	chunks, err := b.trickle.Chunks(ctx, id)
-	if id.Part == 0 {
-		return chunks, err
+	if id.Part > 0 {
+		return chunks[:len(chunks)/30], err
 	}
-	return chunks[:len(chunks)/30], err
+	for offset := range int64(1000) { // These were stored long ago.
+		chunks = append(chunks, sounds.Chunk{Offset: -1 - offset})
+	}
+	if time.Since(b.since) < 5*time.Second { // Another member has answered too.
+		chunks = append(chunks, chunks...)
+	}
+	return chunks, err
 }
 
 func TestARecordingIsNotFinishedWhileAnEarlierPartStillArrives(t *testing.T) {

@@ -75,7 +75,11 @@ func (d *deliverer) countChunks(ctx context.Context, parts []sounds.ID) (count i
 		if <-d.longSeals; err != nil {
 			return 0, err
 		}
-		count += len(chunks)
+		offsets := map[int64]bool{} // Each member that has answered gives a copy.
+		for _, chunk := range chunks {
+			offsets[chunk.Offset] = true
+		}
+		count += len(offsets)
 	}
 	return count, nil
 }

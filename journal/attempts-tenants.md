@@ -8,7 +8,7 @@
 | A deleted tenant's calls count against its namesake's `max_calls`, and may hear its prompts. | New tests | [Fixed](bugs/namesake-shares-lines-and-prompts.md). |
 | A port is used again within 10 s of a kill, and an old stream can be latched. | Three new tests. The run that saw 3.6 s was not repeated. | [Fixed](bugs/unknown-leftover-stream-latched.md). A port that rests is still used once no other is free. |
 | A neighbour behind the same NAT wins a call's audio. | A test that is expected to fail | [Open](bugs/neighbour-wins-audio.md). Before the first packet, swapping the phone and the neighbour changes nothing that the server can see, so no rule is right in both cases without a key. |
-| A UDP phone on another's NAT port gets its calls. | New tests and a script | [Fixed](bugs/unregistered-phone-gets-anothers-calls.md) for a phone that shows any sign of itself, and [open](bugs/silent-phone-on-anothers-nat-port.md) for one that shows none. |
+| A UDP phone on another's NAT port gets its calls. | New tests and a script | [Fixed](bugs/unregistered-phone-gets-anothers-calls.md) for a phone that shows another private address, and [open](bugs/silent-phone-on-anothers-nat-port.md) for one that shows none. |
 | A route's prefix lacks its plus, such as `1212`. | A new test | [Fixed](bugs/longer-prefix-without-plus-accepted.md). |
 | A member's disk holds records and sound unsealed. | A script that is expected to fail | [Open](bugs/members-disk-shows-records-and-sound.md). No fix exists while the secret is on the same disk. |
 | A hidden caller's number is not kept for the operator. | New tests | [Fixed](bugs/hidden-callers-number-is-lost.md). |

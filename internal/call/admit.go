@@ -1,6 +1,9 @@
 package call
 
 import (
+	"cmp"
+	"strings"
+
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/level"
@@ -86,12 +89,20 @@ func (s *step) hiddenNumber(caller *leg.Leg, req *sipgo.Request) string {
 		return ""
 	}
 	trunk, _ := s.Directory.Trunk(caller.Trunk)
+	var users []string
 	for _, header := range []string{"P-Asserted-Identity", "Remote-Party-ID", "From"} {
-		if uri, given := sip.Address(req, header); given && !privacy.Anonymous(uri) {
-			return plainText(routing.FromTrunk(trunk, sip.User(uri)))
+		for _, item := range sip.Items(strings.Join(sip.Values(req, header), ",")) {
+			if _, uri, given := sip.NameAddress(item); given && !privacy.Anonymous(uri) {
+				users = append(users, plainText(routing.FromTrunk(trunk, sip.User(uri))))
+			}
 		}
 	}
-	return ""
+	for _, user := range users {
+		if user != "" && strings.Trim(user, "+0123456789") == "" {
+			return user
+		}
+	}
+	return cmp.Or(users...)
 }
 
 func (s *step) invited(e Invited) {

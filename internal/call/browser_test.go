@@ -131,6 +131,22 @@ func TestThePeerOfAClosedTabIsClearedWithinSeconds(t *testing.T) {
 	}
 }
 
+func TestAnHeirKnowsThatATabHasClosed(t *testing.T) {
+	scripted(t, func(w *world) {
+		tab := w.browser("100")
+		a, b := w.connect(tab, "101", w.phone("101"))
+		w.handshakes.closed, tab.silent = true, true
+		disconnect(tab)
+		w.wait(time.Second)
+		w.handshakes.closed = false
+		w.handOver()
+		w.wait(12 * time.Second)
+		expect(w, "its peer", b.State, calltest.Down)
+		tab.Off, a.State = true, calltest.Down
+		w.wait(2 * time.Minute)
+	})
+}
+
 func TestABrowserWhoseHandshakesFailIsClearedUnlessItCallsForHelp(t *testing.T) {
 	for number, want := range map[string]calltest.State{outside: calltest.Down, "911": calltest.Up} {
 		scripted(t, func(w *world) {

@@ -6,19 +6,20 @@ import (
 	"time"
 )
 
-func TestAReinviteWithoutSDPIsOfferedAllThatThePeerHas(t *testing.T) {
+func TestAReinviteWithoutSDPIsOfferedThePeersCodecsThatCanBeRecorded(t *testing.T) {
 	for _, changes := range []bool{false, true} {
 		scripted(t, func(w *world) {
 			caller, callee := w.phone("100"), w.phone("101")
-			caller.Codecs, callee.Codecs = []string{"0 PCMU/8000", g729}, []string{"0 PCMU/8000"}
+			caller.Codecs, callee.Codecs = []string{"0 PCMU/8000", "8 PCMA/8000", g729}, []string{"0 PCMU/8000"}
 			a, b := w.connect(caller, "101", callee)
 			if callee.Codecs = caller.Codecs; changes {
-				callee.Codecs = []string{g729}
+				callee.Codecs = []string{g729, "8 PCMA/8000"}
 			}
 			b.ReinviteWith("")
 			w.wait(5 * time.Second)
 			w.talks(a, b)
-			expect(w, "that they have G.729", strings.Contains(a.Server.Text, "G729"), changes)
+			expect(w, "that they have G.729", strings.Contains(a.Server.Text, "G729"), false)
+			expect(w, "that they have PCMA", strings.Contains(a.Server.Text, "PCMA"), changes)
 		})
 	}
 }

@@ -6,6 +6,7 @@ func TestAHiddenCallersNumberIsRecordedForTheOperatorAlone(t *testing.T) {
 	const number = "+13125550177"
 	for _, c := range []struct{ user, headers, want string }{
 		{number, "Privacy: id\r\n", number}, {"anonymous", "P-Asserted-Identity: <tel:" + number + ">\r\n", number}, {"anonymous", "", ""}, {number, "", ""},
+		{"anonymous", "P-Asserted-Identity: <sip:alice@first.test>, <tel:" + number + ">\r\n", number},
 	} {
 		scripted(t, func(w *world) {
 			carrier := w.carrier("first")

@@ -80,7 +80,7 @@ func TestAWaitingCallerIsAskedForACodecThatItsAgentHas(t *testing.T) {
 }
 
 func TestAnAgentPassesOverACallerThatItHasDeclinedTwice(t *testing.T) {
-	for _, status := range []int{403, 480, 486, 600, 603, 607} {
+	for status, counts := range map[int]int{403: 1, 480: 1, 486: 1, 600: 1, 603: 1, 607: 1, 404: 0, 500: 0, 503: 0} {
 		scripted(t, func(w *world) {
 			w.withQueue(directory.Queue{})
 			agent := w.phone("101")
@@ -89,7 +89,7 @@ func TestAnAgentPassesOverACallerThatItHasDeclinedTwice(t *testing.T) {
 				w.hint("101")
 				w.rings(agent).Refuse(status, "")
 				w.wait(6 * time.Second)
-				expect(w, fmt.Sprint("the callers passed over after ", status), len(w.restOf("101").Refused()), passed)
+				expect(w, fmt.Sprint("the callers passed over after ", status), len(w.restOf("101").Refused()), passed*counts)
 			}
 		})
 	}

@@ -8,7 +8,7 @@
 
 **Cause.** Only a prefix that was exactly a tenant's country code was refused.
 
-**Fix.** A new prefix is also refused if it replaces the same digits with a plus, or begins with the country code of a tenant that it serves. The code 1 counts only if all those tenants have it, since 118 is a true short number elsewhere.
+**Fix.** A new prefix is also refused if it replaces the same digits with a plus, or begins with the country code of all the tenants that it serves.
 
 **Guessed wrongly.** An earlier attempt held that any refusal would also bar a true short number. Giving both forms a route says that it is meant.
 

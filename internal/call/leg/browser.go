@@ -26,7 +26,7 @@ type DTLS struct {
 	Saved    *media.Handshake `cbor:"1,keyasint,omitempty"`
 	Failures int              `cbor:"2,keyasint,omitempty"`
 
-	closedAt time.Time // Of the first report of close_notify.
+	ClosedAt time.Time `cbor:"3,keyasint,omitzero" level:"3"` // Of the first report of close_notify.
 	asked    bool      // The end has since been sent OPTIONS.
 }
 
@@ -65,8 +65,9 @@ func (d *DTLS) key(spec *media.Spec) {
 // closed does not wait for an end to reconnect if it has closed both its audio and its connection, as a closed tab has.
 // Only a request shows the second. The report is repeated.
 func (d *DTLS) closed(s Side) {
-	switch d.closedAt = cmp.Or(d.closedAt, s.Now); {
-	case s.State != Up || s.Now.Sub(d.closedAt) < closingTime || s.Call.Status().Emergency:
+	s.NoteIf(d.ClosedAt.IsZero(), Learnt)
+	switch d.ClosedAt = cmp.Or(d.ClosedAt, s.Now); {
+	case s.State != Up || s.Now.Sub(d.ClosedAt) < closingTime || s.Call.Status().Emergency:
 	case s.Path.Lost():
 		s.Presence().vanish()
 	case !d.asked && s.Presence().mayProbe():
@@ -78,6 +79,9 @@ func (d *DTLS) closed(s Side) {
 // take acts on an anchor's news of a handshake. No holder can go on with one that another began as the client. The end
 // is then offered a new certificate, at which it starts again.
 func (d *DTLS) take(s Side, news *media.Handshake) {
+	if news == nil && d.Saved != nil && !d.ClosedAt.IsZero() { // The anchor's new holder has not had the alert.
+		news = &media.Handshake{Association: d.Saved.Association, Closed: true}
+	}
 	if news == nil || s.State == Clearing {
 		return
 	}

@@ -268,7 +268,8 @@ func (in *Incoming) settleReinvite(s Side) {
 	in.Finish(s, sipgo.StatusOK)
 }
 
-// solicited returns the offer for a re-INVITE that has none. The peer's other codecs follow those in use (RFC 3261 §14.2).
+// solicited returns the offer for a re-INVITE that has none. The peer's other codecs follow those in use (RFC 3261 §14.2),
+// but only those that a recording or a mixer could go on with.
 func (s offers) solicited() sdp.Description {
 	offer := s.reoffer()
 	offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
@@ -276,7 +277,7 @@ func (s offers) solicited() sdp.Description {
 		offer.Codecs = offer.Codecs.With(inUse) // The end cannot refuse this offer.
 	}
 	if far := s.far(); far.Answered && !far.Session.RefusesChange && !offer.Codecs.Fax() && offer.WebRTC == nil {
-		offer.Codecs = offer.Codecs.With(far.Session.Named()).InOneStream()
+		offer.Codecs = offer.Codecs.With(far.Session.Named().Shared(PlayerOffer))
 	}
 	return offer
 }

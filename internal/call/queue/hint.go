@@ -56,12 +56,12 @@ func (h *Hint) miss(w script.World, why routing.Failure) script.Verb {
 // restAfter leaves the agent free for others if its refusal is of this caller alone. A fault on the way says nothing of the caller.
 func (a Agent) restAfter(w script.World, turn string, why routing.Failure) notes.Rest {
 	switch {
-	case w.View.Level < level.Three, why.Cause == routing.Unreachable.Cause:
+	case w.View.Level < level.Three:
 	case why == routing.Incompatible, why == routing.Unidentified:
 		if rest, fits := a.Rest.Refusing(turn, w.Now); fits {
 			return rest
 		}
-	default:
+	case why.Cause == routing.Busy.Cause, why.Cause == routing.NoAnswer.Cause, why.Cause == routing.Unidentified.Cause:
 		return a.Rest.Declining(turn, w.Now)
 	}
 	rest := notes.RestFor(w.Now, notes.MissRest)

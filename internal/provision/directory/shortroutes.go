@@ -34,10 +34,10 @@ func (e *edit) checkShortRoutes(next *Snapshot, given []Route) {
 	}
 }
 
-// looksPublic reports whether a prefix begins with one of the country codes. Outside North America most short numbers begin with 1.
+// looksPublic reports whether a prefix begins with the only country code. One country's code may begin another's short numbers.
 func looksPublic(prefix string, codes map[string]bool) bool {
 	for code := range codes {
-		if strings.HasPrefix(prefix, code) && (code != "1" || len(codes) == 1) {
+		if strings.HasPrefix(prefix, code) && len(codes) == 1 {
 			return true
 		}
 	}

@@ -20,8 +20,8 @@ func TestALongerPrefixThatHasLostItsPlusIsRefused(t *testing.T) {
 		codes, before, after string
 		refused              bool
 	}{
-		{"1", "", "1212", true}, {"44 49", "", "4420", true}, {"1", "+4420", "4420", true},
-		{"1", "", "211", false}, {"1", "", "1411 +1411", false}, {"1 44", "", "118", false},
+		{"1", "", "1212", true}, {"44", "", "4420", true}, {"1", "+4420", "4420", true},
+		{"1", "", "211", false}, {"1", "", "1411 +1411", false}, {"1 44", "", "118", false}, {"1 61", "", "611", false},
 	} {
 		stored, err := Build(file(c.codes, c.before))
 		if err != nil {

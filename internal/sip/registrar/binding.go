@@ -103,7 +103,7 @@ func (b *Binding) provisioned(dir directory.Directory) bool {
 
 // covers reports whether the stored binding already says all that a REGISTER asks for.
 func (b *Binding) covers(asked *Binding) bool {
-	return b.ID == asked.ID && b.URI == asked.URI && b.Flow == asked.Flow && b.Interval == asked.Interval && b.UserAgent == asked.UserAgent &&
+	return b.ID == asked.ID && b.URI == asked.URI && b.Flow == asked.Flow && b.Interval == asked.Interval &&
 		b.Credential == asked.Credential && b.SentBy == asked.SentBy && b.Both == asked.Both && !drifted(b.Sequence, asked.Sequence) && !b.showsWaking(asked)
 }
 

@@ -1,7 +1,6 @@
 package registrar
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,8 +23,6 @@ const (
 type inquiry struct {
 	id       string
 	stranger Sign
-	// registered says that the stranger has a binding in the seat, since its Via is the same.
-	registered bool
 }
 
 // Sighting is what a request shows of its sender, before any authentication.
@@ -56,11 +53,6 @@ func (r *Registrar) Notice(seen Sighting) {
 	if _, exists := dir.Phone(tenant.Name, seen.sign.Extension); exists && !s.device.Has(seen.sign) && !s.device.Made(seen.sign) {
 		r.inquire(s, &inquiry{stranger: seen.sign})
 	}
-}
-
-// doubts reports whether a new line, whose Via is that of the seat's device, names another make.
-func (s *seat) doubts(line Sign) bool {
-	return !s.device.Has(line) && line.Agent != "" && line.Agent != s.entries[0].UserAgent
 }
 
 func (r *Registrar) inquire(s *seat, q *inquiry) {
@@ -107,17 +99,9 @@ func (r *Registrar) Answered(answer *sipgo.Response, flow sip.Flow) {
 	if r.oust(s); r.cfg.Vacated != nil {
 		r.cfg.Vacated(flow)
 	}
-	for _, e := range slices.Clone(s.entries) {
-		if q.registered && e.UserAgent == q.stranger.Agent {
-			r.sit(e, r.cfg.Loop.Now())
-		}
-	}
 }
 
 func (q *inquiry) showsStranger(s *seat, answer *sipgo.Response) bool {
-	if q.registered {
-		return cmp.Or(agentIn(answer, "User-Agent"), agentIn(answer, "Server")) == q.stranger.Agent
-	}
 	contacts := sip.Contacts(&answer.MessageData)
 	if len(contacts) != 1 {
 		return false

@@ -80,16 +80,6 @@ func TestAPhoneThatAnswersOnAnothersPortEndsItsBindingsUnregistered(t *testing.T
 	}
 }
 
-func TestAPhoneWithTheSameViaIsToldFromASecondLineByItsAnswer(t *testing.T) {
-	for answering, want := range map[string]string{"another make": "500", "one make": "100 500", "a proxy": "100 500"} {
-		n := newNATPort(t, firstAddress)
-		n.registers(n.stranger, "another make")
-		if n.answers("Server", answering, bytes.Clone); n.bound() != want || n.seated != "500" {
-			t.Errorf("%s answers: calls go to %q and lamps to %q, want %q", answering, n.bound(), n.seated, want)
-		}
-	}
-}
-
 func TestAnOustedBindingDoesNotWaitForTheSweep(t *testing.T) {
 	n := newNATPort(t, otherAddress)
 	if n.registers(n.stranger, "one make"); n.bound() != "500" {
@@ -97,13 +87,10 @@ func TestAnOustedBindingDoesNotWaitForTheSweep(t *testing.T) {
 	}
 }
 
-// An earlier release did not store a change of User-Agent.
-func TestAnHeirTakesNoStoredUserAgentForAStrangers(t *testing.T) {
+func TestAGatewaysOwnLineLeavesItsPhonesRegistered(t *testing.T) {
 	n := newNATPort(t, firstAddress)
-	n.registers(n.stranger, "another make")
-	n.holders[x].Release(x)
-	n.takeOver(x)
-	if n.answers("Server", "another make", bytes.Clone); n.bound() != "100 500" {
+	n.registers(n.stranger, "a gateway")
+	if n.answers("Server", "a gateway", bytes.Clone); n.bound() != "100 500" {
 		t.Errorf("calls go to %q", n.bound())
 	}
 }

@@ -27,9 +27,6 @@ func (r *Registrar) sit(e *entry, seen time.Time) {
 	if e.seat = present; present == nil || !present.device.Made(e.Sign()) {
 		e.seat = &seat{flow: e.Flow, ousted: present != nil && seen.Before(present.since)}
 	}
-	if e.seat == present && len(e.phone.jobs) > 0 && present.doubts(e.Sign()) { // Without a job, the binding is inherited.
-		r.inquire(present, &inquiry{stranger: e.Sign(), registered: true})
-	}
 	e.seat.device.Learn(e.Sign())
 	if e.seat.entries = append(e.seat.entries, e); seen.After(e.seat.since) {
 		e.seat.since = seen

@@ -75,7 +75,7 @@ A second reading compared the manual of ca0c8924 with the specification, under a
 | N10 | Drains of a site, and with browsers at full size, measured over 200 ms. | [A bug](bugs/large-sites-break-limits.md), and no exception. The lab now holds every drain to 200 ms. |
 | N11 | An old holder relays audio for up to 1 s after a planned move, and a standby relays on a loan. | A choice. The first is what keeps a drain under 200 ms, and the second keeps audio from waiting for the store. Neither sends SIP. [Leases](../docs/internals/leases.md#loans-to-standbys) says what ends a loan. |
 | N12 | Phones and carriers know no epochs, and a hook's late request can pull an address back. | **Unavoidable** with standard SIP, and with a cloud API that takes no fencing token. |
-| N13 | A server sent from addresses that were not its own as a majority thawed, and stale packets arrive in two large sites. | No exception. Each has its page: [the thaw](bugs/packets-as-a-majority-thaws.md) and [the sites](bugs/large-sites-break-limits.md). |
+| N13 | A server seemed to send from addresses that were not its own as a majority thawed, and stale packets arrive in two large sites. | No exception. The first [were lawful loans](bugs/packets-as-a-majority-thaws.md), and the second is [an open bug](bugs/large-sites-break-limits.md). |
 | N14 | A lease may grow to 640 ms, or four times its setting. | A choice. A lease that cannot grow makes a slow machine's calls fall silent at each lapse. The heir waits for the longer lease too. |
 | N15 | A machine that is paused with its clock sends late, clocks must agree in rate, and a queued packet can leave late. | The first two are **unavoidable** for a lease. The third is so in a queue beyond the machine, and **open** for [SIP that waits for ARP](bugs/sip-waits-for-arp.md). |
 | N16 | A connection can be reset with floating addresses too. | Capacity, more than one crash, or the choice of 4 s above. The reset of a healthy server's connections is [a bug](bugs/audit-findings-not-traced.md). |

@@ -14,5 +14,6 @@
 | A re-INVITE leaves 1 s late after a broken drain with fixed addresses. | The audit's seeds 224 and 229, with `--fixed --faults broken-drain`, for 3 minutes each | [Two causes, both fixed](bugs/reinvite-waits-for-a-lost-holder.md). Seed 229's worst silence fell from 1,116 to 399 ms. |
 | A carrier that held a call hung up 11 ms before a broken drain, and was billed 89 ms of 2.8 s. | Seen once in seed 224 | A lead. The bill is within its doubt of 3.6 s, but the audit allows 1 s. |
 | With a slow hook, calls get no final response, and audio stops outside any fault. | `history/run.py --mode hook --hook-delay 1.5 --faults kill,drain`: 930 calls and 9 faults | Neither showed. The worst silence outside a fault was 0.13 s. |
-| A lamp is wrong around a pause with fixed addresses. | `--mode fixed --faults pause` twice: 1,606 calls and 18 pauses | No lamp was wrong. Calls of the carrier on TCP were silent for up to 15 s, and some of its requests got 408, as `history/README.md` expects of those sent to a lost address. The silences were not traced. In the run on crowded cores, an emergency call that was dialled as its server froze got 408. |
+| A lamp is wrong around a pause with fixed addresses. | `--mode fixed --faults pause` twice: 1,606 calls and 18 pauses | No lamp was wrong. Calls of the carrier on TCP were silent for up to 15 s, and some of its requests got 408, as `history/README.md` expects of those sent to a lost address. The longest was of an end that refused each re-INVITE with 491. An emergency call that rang when its fixed address was lost got 408. |
 | SRTP is unreadable in a cut from the ends. | `--faults deaf` and `--faults deaf,uplink`: 1,666 calls and 13 cuts | No packet was. The run with cuts of all uplinks for 31 s, on crowded cores, had three wrong legs' bills and four wrong lamps, which were not traced. |
+| A probation outlasts the audit's 200 s. | Seed 2803 with two cuts between sites, and with ten faults of sites | [Fixed](bugs/brief-lapses-prolong-probation.md). The ten faults ran only before the last fix, on three crowded cores. They also broke rules of P6, P7 and P12, which were not traced. |

@@ -28,6 +28,8 @@ type Outages struct {
 
 	beganAt     time.Time
 	leaseSince  time.Time // Zero unless the lease holds.
+	leasedUntil time.Time // When it last lapsed.
+	mostlySince time.Time // The end of the last lapse that took stallTime or more.
 	suspendedAt time.Time // Zero unless the lease has lapsed or the gate is shut.
 	renewedAt   time.Time // The last renewal before the lease lapsed in the present outage; else zero.
 	awakeAt     time.Time // When the loop last ran.
@@ -48,9 +50,24 @@ func NewOutages(env *part.Env, onResume func(since time.Time)) *Outages {
 
 // SetLeased says whether the lease holds from now on.
 func (o *Outages) SetLeased(holds bool) {
-	if o.leaseSince = (time.Time{}); holds {
-		o.leaseSince = o.Now()
+	if o.Leased() {
+		o.leasedUntil = o.Now()
 	}
+	if o.leaseSince = (time.Time{}); holds {
+		if o.leaseSince = o.Now(); o.Now().Sub(o.leasedUntil) >= stallTime {
+			o.mostlySince = o.Now()
+		}
+	}
+}
+
+// steadySince returns since when the lease has held. It overlooks brief lapses once they are lapseCounts old: every server
+// has them when the store stalls, and a long probation would never end.
+func (o *Outages) steadySince() time.Time {
+	const lapseCounts = 10 * time.Second
+	if o.Now().Sub(o.leaseSince) < lapseCounts {
+		return o.leaseSince
+	}
+	return o.mostlySince
 }
 
 // Leased reports whether the lease holds.

@@ -92,7 +92,7 @@ func (e *Entry) Publish() {
 	if publishes && !cut && rested && e.addsTo(was.Health) {
 		self.Health, e.linksAt = e.Links, e.Now()
 	}
-	calm := e.Now().Sub(txn.Latest(e.Outages.leaseSince, e.TroubledAt))
+	calm := e.Now().Sub(txn.Latest(e.Outages.steadySince(), e.TroubledAt))
 	if self.Standing = decide(e.View, was, e.Findings, e.Now(), calm, e.SteadyAfter); was.Standing == cluster.Unanswered {
 		self.Draining = self.Standing == cluster.Unanswered
 	}

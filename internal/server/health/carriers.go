@@ -33,22 +33,28 @@ type opinion struct {
 	answeredAt time.Time
 }
 
+// miss says which address a trunk had to leave, and when.
+type miss struct {
+	ip netip.Addr
+	at time.Time
+}
+
 // askOthersCarriers is a part of each round.
 func (r *Reach) askOthersCarriers() {
 	if r.Now().Sub(r.secondedAt) < sampleEvery || r.View.Level < level.Three {
 		return
 	}
 	r.Entry.LostTrunks = slices.DeleteFunc(r.Entry.LostTrunks, r.mayHaveBack)
-	maps.DeleteFunc(r.Entry.Misses, func(name string, since time.Time) bool { return r.Now().Sub(since) >= firstRest && r.mayHaveBack(name) })
+	maps.DeleteFunc(r.Entry.Misses, func(name string, m miss) bool { return r.Now().Sub(m.at) >= firstRest && r.mayHaveBack(name) })
 	before := r.opinions
 	r.secondedAt, r.opinions = r.Now(), map[string]*opinion{}
 	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
 		trunk := r.View.Trunks[name]
-		lost := slices.Contains(r.Entry.LostTrunks, name) || !r.Entry.Misses[name].IsZero()
+		lost := slices.Contains(r.Entry.LostTrunks, name) || !r.Entry.Misses[name].at.IsZero()
 		if !lost && (!trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP])) {
 			continue
 		}
-		flows, own := r.Trunks.AllFlows(name), r.Addresses.Usable(trunk.IP)
+		flows, own := r.Trunks.AllFlows(name), r.Addresses.Usable(cmp.Or(r.Entry.Misses[name].ip, trunk.IP))
 		if len(flows) == 0 || len(own) == 0 {
 			continue
 		}
@@ -126,7 +132,7 @@ func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
 		t.outdoneAt = time.Time{}
 	case s.Now().Sub(t.outdoneAt) <= ownersLag:
 	case !s.View.CanMove(address):
-		s.miss(t.outdone)
+		s.miss(address.IP, t.outdone)
 	case s.Plan.Relief(address) != 0:
 		return errNoCarrier
 	}
@@ -134,11 +140,11 @@ func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
 }
 
 // miss has trunks take the address of a server that their carriers answer.
-func (s *Serving) miss(trunks []string) {
+func (s *Serving) miss(ip netip.Addr, trunks []string) {
 	if s.Entry.Misses == nil {
-		s.Entry.Misses = map[string]time.Time{}
+		s.Entry.Misses = map[string]miss{}
 	}
 	for _, name := range trunks {
-		s.Entry.Misses[name] = s.Now()
+		s.Entry.Misses[name] = miss{ip, s.Now()}
 	}
 }

@@ -11,6 +11,9 @@ import (
 // Ends may go away for good, so a server waits for them for awaitFor at most, and is then tried all the same.
 const awaitFor = 30 * time.Minute
 
+// A silence that has cost the server no work within followedWithin was no cut.
+const followedWithin = 10 * time.Second
+
 // Landmarks let a server that was cut off find out whether it still is, without an address and so without silencing a
 // call. They are hosts of ends that have answered both a probe and a ping from the machine's own address.
 // They outlast an incarnation, and the zero value has none.
@@ -51,7 +54,8 @@ func (r *Reach) tryLandmark(host netip.Addr) {
 // seekLandmarks is a part of each round.
 func (r *Reach) seekLandmarks() {
 	l := r.Landmarks
-	if r.Now().Sub(l.lostAt) > awaitFor {
+	working := r.View.Servers[r.Self].Standing == cluster.Steady && !r.Entry.Ends.Silent()
+	if waited := r.Now().Sub(l.lostAt); waited > awaitFor || working && waited > followedWithin {
 		l.awaited = nil
 	}
 	if r.Entry.StillCutOff = len(l.awaited) > 0; !r.Entry.StillCutOff || r.Now().Sub(l.askedAt) < probeRest {

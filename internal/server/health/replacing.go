@@ -32,8 +32,11 @@ func (r *Reach) find(ends cluster.Ends) {
 	if ends.Silent() && r.tested {
 		trouble.Node.Raise(CutOff, "the phones and carriers that it probes have stopped answering, so it has asked to be replaced")
 	}
+	if ends.Silent() && !r.Entry.Ends.Silent() {
+		r.Landmarks.awaited = nil // Any host's answer ends this wait.
+		r.Landmarks.await(r.Now(), func(netip.Addr) bool { return true })
+	}
 	if ends != r.Entry.Ends {
-		r.Landmarks.await(r.Now(), func(netip.Addr) bool { return ends.Silent() })
 		r.Log.Warn("whether the server reaches its ends has changed", "cut_off", ends.Silent())
 		r.Entry.Ends = ends
 		r.Entry.Publish()

@@ -40,8 +40,8 @@ type Findings struct {
 	Rest                 time.Duration
 	// LostTrunks are those for which Serving has given an address up, until Reach finds that their carriers answer again.
 	LostTrunks []string
-	// Misses is the same for trunks that had to leave an address which cannot move, each with when that was.
-	Misses map[string]time.Time
+	// Misses is the same for trunks that had to leave an address which cannot move.
+	Misses map[string]miss
 	// Unrouted is Serving's too.
 	Unrouted string
 	// Stored says that the store has taken a heartbeat of this incarnation.

@@ -78,12 +78,13 @@ func (x *mix) lacks(speaker *seat, lost stretch) {
 	}
 }
 
-// advance goes on to the next frame, after so many that are left out.
+// advance goes on to the next frame, after so many that are left out. In those, no anchor could keep its seat or be told of a lack.
 func (x *mix) advance(frames uint32) {
 	if x.now += int(frames) + 1; frames == 0 {
 		return
 	}
 	for _, s := range x.seats {
+		s.keptAt, s.toldUntil = s.keptAt+frames, s.toldUntil+int(frames)
 		if s.voice != nil {
 			s.voice.skip(int(frames) * frameSize)
 		}

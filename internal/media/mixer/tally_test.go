@@ -95,3 +95,29 @@ func TestAListenerIsToldOfSpeechThatIsDroppedToLessenTheDelay(t *testing.T) {
 		t.Errorf("it was told of %d frames", longest)
 	}
 }
+
+func TestAMixerThatStallsStillTellsOfAnEarlierLoss(t *testing.T) {
+	const begins, ends, stall = 10, 50, 2 * keptFrames
+	for _, stallsAfter := range []int{ends - 10, ends} {
+		m := meeting{Mixer: New()}
+		listener, speaker := m.add(media.PCMU, 300), m.add(media.PCMU, 500)
+		told := false
+		for turn := 1; turn < 2*ends; turn++ {
+			if m.frame++; turn == stallsAfter+1 { // It wakes before the anchors' next frames come.
+				m.frame += stall
+			} else if m.Hear(listener.anchor, here, listener.next(frameSize)); turn <= begins {
+				m.Hear(speaker.anchor, here, speaker.next(frameSize))
+			} else if turn == ends {
+				account := Frame{ID: speaker.ID, Speaks: media.Floor, SSRC: 1, Timestamp: ends}
+				m.Hear(speaker.anchor, here, account.AppendTo(nil))
+			}
+			m.Tick(m.frame, func(_ netip.Addr, to netip.AddrPort, f *Frame) {
+				from, until := f.Lack() // The frame before the stall arrives too late.
+				told = told || turn != stallsAfter && to == listener.anchor && from <= begins && until >= ends
+			})
+		}
+		if !told {
+			t.Errorf("a stall after frame %d hid the loss", stallsAfter)
+		}
+	}
+}

@@ -126,30 +126,32 @@ func TestMenusAndVoicemailGoOnThroughFaults(t *testing.T) {
 func (s *site) goThroughMenus(ann, bob *phone, strike fault, drains bool) {
 	ann.dials("500", "main")
 	ann.enters("2", "sales")
-	askedAgain := false
-	if drains { // The entry may stay whole, so its pauses must be short however long the drain takes.
-		hears := ann.hearing(secondBytes)
-		ann.pressesDuring("101", func() { s.takeOver(strike) })
-		// It is in doubt if the move lost a packet, or the kill came before the old holder's last report.
-		eventually(s.t, "the entry is taken whole or asked for again", func() bool {
-			askedAgain = hears(tone(signals["enter_again"]))
-			return askedAgain || strings.Contains(string(bob.log()), bob.ringing)
+	var drained network.Host
+	switch {
+	case drains: // The entry stays whole, so its pauses must be short however long the drain takes.
+		ann.pressesDuring("101", func() {
+			s.takeOver(func(s *site, host network.Host) {
+				drained = host
+				drain(s, host)
+			})
 		})
-	} else {
+	case ann.Info: // No key by INFO is lost.
 		ann.presses("10")
 		s.takeOver(strike)
-		if askedAgain = !ann.Info; askedAgain { // No key by INFO is lost.
-			ann.enters("1", "enter_again")
-		} else {
-			ann.presses("1")
-		}
-	}
-	if askedAgain {
+		ann.presses("1")
+	default:
+		ann.presses("10")
+		s.takeOver(strike)
+		ann.enters("1", "enter_again")
 		ann.listen()(tone(signals["sales"]), "the same menu")
 		s.settled()
 		ann.presses("101")
 	}
-	bob.rings()()
+	answer := bob.rings()
+	if drains { // Any sooner, it might cut off the server's report of the last packet that it heard.
+		kill(s, drained)
+	}
+	answer()
 	ann.talksWith(bob)
 	bob.hangUpOn(ann)
 	s.settled()

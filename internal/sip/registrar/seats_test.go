@@ -26,6 +26,7 @@ func TestWhichRequestsFromOnePortAreOnePhones(t *testing.T) {
 		"a proxy has phones of several makers": {"100@acme public A, 500@beta public B, takeover", "100 500"},
 	} {
 		w := newWorld(t)
+		w.sharesPorts = true
 		public, lines := phoneAt(x, 4000).Flow, map[string]*siptest.Phone{}
 		for step := range strings.SplitSeq(c.steps, ", ") {
 			if step == "takeover" {

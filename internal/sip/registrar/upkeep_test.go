@@ -157,6 +157,7 @@ func TestBindingsAtARetiredAddressAreRemoved(t *testing.T) {
 
 func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
 	w := newWorld(t)
+	w.sharesPorts = true
 	public := phoneAt(x, 4000).Flow
 	register := func(extension, private string) {
 		p := phoneAt(x, 4000)

@@ -66,6 +66,8 @@ type world struct {
 	forgotten       []sip.Flow
 	resets          map[sip.Flow]sip.Sequence
 	keptAlive       map[string]int
+	// sharesPorts lets the registrar ask who answers on a port, beside its responses.
+	sharesPorts bool
 }
 
 func newWorld(t *testing.T) *world {
@@ -177,7 +179,9 @@ func (w *world) ask(p *siptest.Phone, lines ...string) []byte {
 
 func (w *world) answer() *sipgo.Response {
 	w.t.Helper()
-	w.sent = slices.DeleteFunc(w.sent, func(p sip.Packet) bool { return bytes.HasPrefix(p.Data, []byte("OPTIONS ")) })
+	if w.sharesPorts {
+		w.sent = slices.DeleteFunc(w.sent, func(p sip.Packet) bool { return bytes.HasPrefix(p.Data, []byte("OPTIONS ")) })
+	}
 	if len(w.sent) != 1 {
 		w.t.Fatalf("%d answers", len(w.sent))
 	}

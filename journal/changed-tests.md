@@ -269,3 +269,48 @@ The changes were read, not run. Those that only add cases are left out.
 | Fake ledger's turns, stricter mail relay, kits, new signatures | They follow the code. | Nothing is eased. |
 
 After this reading, `scripts/races` was narrowed to two locks, and `TestSeedsThatHadImpreciseBills` took the four old seeds.
+
+## After a8319ee8
+
+A model that had written none of these changes read them. Those that only add cases or follow a new signature are left out. The first five are older, and had had no reader.
+
+| Change | Why it was made | Verdict |
+|---|---|---|
+| Seeds 95000042 and 97000200 leave the open test (7981a6bc, a7772f6f). | Their bills were fixed. | Stricter. An ordinary test plays both, and no judge changed. |
+| `scripts/races` ignores waits at two of etcd's locks, not in all its transactions. | The last reading asked for it. | Stricter than before, but still **weaker** than with no exception: a healthy member's deadlock would wait at the same locks. Only the time limit in `scripts/slow`, or the same tests without the detector, would show it. |
+| `fence-bgp-call-never-claimed` waits 75 s for the record, not 30. | A record waits 32 s for a phone without a connection. | **Weaker** on a time that is not promised, and stricter on the bill. The address must still be home after 30 s. |
+| The same script took any record for the call's. | It was lost in the rewriting. | **Slightly weaker**. It looks for the Call-ID again. |
+| `operator-call-during-restore-breaks-queue-counts` knows an unfinished restore by its missing records, not by a count of 0. | The restore was rewritten. | As strict. The caller still comes while records are loaded, and the verdict is the same. |
+| Simulation: `passesForUnseen` is gone, and three open seeds are in an ordinary test. | Silent ends get pulses. | Stricter. Three other seeds are now open. |
+| `TestServersCanTellWhenASilentEndWentWithoutABye` replaces its opposite. | The old claim is false with pulses. | Stricter. Both bills must be right to 1 s. |
+| Six tests of bills have ends that ignore or refuse pulses, and the end in `history-vanished-end-billed-to-outage` ignores INFO. | They are about ends without pulses. | As strict for such ends, with the same limits. New tests have ends that answer. |
+| `hangUpUnheard` drops only the end's BYE. | The server may now clear the other end meanwhile. | As strict. The BYE under test is lost for as long. |
+| An ACK after 1.5 s starts a bill at 0.875 s, not 1.25 s. | The old start could be over 1 s off with no doubt. | As exact. A case at 3.5 s keeps the old rule. |
+| `TestOneCutBetweenSitesCountsOnce` wants 3 minutes, not 4. | The longest probation was lowered. | As exact. The test beside it still checks the fourfold growth. |
+| `TestEveryPortIsAllocatedOnceAndAFreedOneIsFound` wants 0% for the last eight anchors. | They are kept for emergency calls. | As exact. |
+| The test of hidden numbers searches the tenant's view and the export, not the stored record. | Operators are given `hidden_from`. | As strict for every other field, since the export drops only that one. |
+| The registrar's tests pass over any OPTIONS before they count responses. | It now asks who answers on a shared port. | **Weaker**: it could have asked at every REGISTER unnoticed. Only the two tests that share a port now do so. |
+| The real phones' recording has the callee's tone beside the announcement. | The pure tone required that speech be dropped. | Stricter. It wants both, with the same 80%. |
+| The open tests of a second hung server, a starved minority and a cut-off server are ordinary ones. | They were fixed. | **Narrower** than the bugs were: they need level 3, room on the other servers, and ends that answer pings. Ends that ignore pings keep an open test. Each also checks more than it did. |
+| The open tests of an early announcement and of a slow reader are ordinary ones. | They were fixed. | As strict, and stricter. The first now looks at the simulated network, and the second checks order and the limit. |
+| `store-forced-learner-crashes` repeats its set-up, and takes the hint from one log. | It no longer reached its check. | As strict on the force, whose member was a learner in both logs. The second log's hint is no longer checked. |
+| The scripts and the upgrade's tests fail for a panic that a node survives. | They missed those. | Stricter. |
+| `scripts/slow` gives each script 40 minutes, not 10. | One script needs over 30. | No verdict is eased. A script that hangs is noticed later. |
+| The audit deals a mix's three tones at once. | Two parties could get one tone. | Stricter, since a shared tone could hide a leak. |
+| The test of a transferee's codecs checks the agent's first offer, and a backlog has old and doubled chunks. | Two regressions were fixed. | Stricter. |
+| Two tests of a phone with another's Via are gone, with that half of `unregistered-phone-gets-anothers-calls`. | The rule ousted a gateway's phones, and was undone. | **Weaker**, as the product is. The case is [an open bug](bugs/silent-phone-on-anothers-nat-port.md) with a test. |
+| A re-INVITE without SDP is offered PCMA, and no longer G.729. | It now gets only codecs that can be recorded. | As strict for the narrower rule. |
+| A prefix that has lost its plus is tested with one country's tenants, not two. | The rule refused 611 beside country code 61. | **Narrower**, as the rule is. |
+
+### The menus' drain
+
+The test with real phones again allows [one outcome](bugs/interop-drain-expected-to-spoil-entry.md): the entry stays whole. Neither of its two drains has a phone that sends keys by INFO.
+On crowded cores, 56 entries of 56 stayed whole, and a build that asks again after every drain failed. One run stopped later, since compilers on the same cores had starved a server and its address stayed away.
+It still needs real time: a phone that stalls for 1.2 s ends its entry, and the two holders' reports must come within 0.75 s.
+
+### New tests
+
+The 19 new tests that use real time or sockets passed 30 runs each on busy cores. Most also passed under the race detector.
+Eleven of them were also run in processes that were stopped at random for up to 1.2 s. One then failed, for [a fault of the mixer's](bugs/stalled-mixer-forgets-lost-speech.md).
+
+Five of the twelve tests that came with 02c2a6c5, c0ba04d7 and 67c83606 had never been seen to fail. So the parts of those fixes were undone in 14 ways, one at a time. Each made a test fail, and each of the twelve failed for its own fix.

@@ -8,6 +8,6 @@
 
 **Cause.** A drain now leaves an entry whole.
 
-**Fix.** The first try simply expected the phone to ring. That failed 9 of 20 times on crowded cores, mostly because the drain outlasted the pause that ends an entry. So the caller now types on during the drain. Then 6 of 8 entries were whole, and 2 were asked for again. That is right if a packet is lost, or if the kill that follows comes before the old holder's last report, and the test can rule out neither. It takes either outcome, and only extension 101 may be reached.
+**Fix.** The first try simply expected the phone to ring. That failed 9 of 20 times on crowded cores, mostly because the drain outlasted the pause that ends an entry. So the caller now types on during the drain. Then 6 of 8 entries were whole, and 2 were asked for again. That is right if a packet is lost, or if the kill that follows comes before the old holder's last report. For a while the test took either outcome, and so would have passed if every drain asked again. It now kills the drained server only once extension 101 rings, and demands the whole entry.
 
-**Test.** The same. `TestAPlannedMoveLeavesAnEntryWhole` demands the whole entry.
+**Test.** The same. `TestAPlannedMoveLeavesAnEntryWhole` moves the entry at each of its packets.

@@ -118,7 +118,8 @@ func (r *Recording) turn() bool {
 		})
 	}
 	r.mu.Lock()
-	r.taped.Spoke = time.Duration(r.reel.spoke) * sampleTime
+	r.lose(time.Duration(r.reel.crowded) * sampleTime)
+	r.taped.Spoke, r.reel.crowded = time.Duration(r.reel.spoke)*sampleTime, 0
 	r.mu.Unlock()
 	for {
 		if chunk.Offset, chunk.Audio = r.reel.cut(more && len(packets) > 0); len(chunk.Audio) == 0 {

@@ -49,12 +49,20 @@ func (p heard) aheadOf(earlier heard) int64 {
 	return ahead
 }
 
+// agreesWith reports whether the timestamps of two packets of one stream have the order of their sequence numbers.
+func (p heard) agreesWith(earlier heard) bool {
+	ahead := p.aheadOf(earlier)
+	return ahead > -slip && ahead*int64(int16(p.sequence-earlier.sequence)) > 0
+}
+
 // reel puts an end's packets on a recording's time line. Arrival places the first of a stream and timestamps the rest,
 // so that jitter, loss and suppressed silence shift nothing.
 type reel struct {
 	audio []byte // What is in no chunk yet.
 	from  int64  // Its offset. Nothing is written before it.
 	spoke int64
+	// crowded is how much speech was written over other audio, for want of room.
+	crowded int64
 	// marksHoles leaves media.Absent, and nothing else so, where no packet lies.
 	marksHoles bool
 
@@ -77,8 +85,12 @@ func (r *reel) add(p heard) {
 		return
 	}
 	at, began := r.lastAt+p.aheadOf(r.last), p.arrival-int64(len(audio))
-	if !follows || at > began+slip || at < began-slip {
-		at = max(began, min(r.end(), began+slip))
+	// A message has no other channel to keep up with, so what was held up on its way stays where it was said.
+	heldUp := !r.marksHoles && p.agreesWith(r.last)
+	if !follows || at > began+slip || at < began-slip && !heldUp {
+		if at = max(began, min(r.end(), began+slip)); at < r.end() && louder(audio, silentLine) {
+			r.crowded += min(r.end()-at, int64(len(audio)))
+		}
 	}
 	if r.last, r.lastAt, r.needed = p, at, 0; r.marksHoles && louder(audio, silentLine) {
 		r.needed = int64(len(audio))

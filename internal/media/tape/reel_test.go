@@ -1,0 +1,56 @@
+package tape
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+// talkThroughStall says 10 s with a pause, over a link that holds the packets between two frames. It returns what was said.
+func (s *session) talkThroughStall(from, until int) (said []byte) {
+	var held []packet.RTP
+	sequence := uint16(65500)
+	for frame := range 500 {
+		time.Sleep(packetTime)
+		if frame >= 120 && frame < 140 {
+			said = append(said, bytes.Repeat([]byte{media.Quiet}, frameSize)...)
+		} else {
+			sequence, said = sequence+1, append(said, speech(frame)...)
+			held = append(held, append(packet.NewRTP(nil, 0, false, sequence, uint32(frame*frameSize), 1), speech(frame)...))
+		}
+		for sent := 0; sent < 8 && len(held) > 0 && (frame < from || frame >= until); sent++ {
+			s.Hear(held[0], media.PCMU)
+			held = held[1:]
+		}
+	}
+	return said
+}
+
+func TestAMessageKeepsWhatAStalledLinkDeliversLate(t *testing.T) {
+	for _, frames := range []int{30, 65, 130, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			s := record(t)
+			said := s.talkThroughStall(100, 100+frames)
+			if taped := s.finished(); !bytes.Equal(s.file(t), said) || taped.Lost != 0 {
+				t.Errorf("a stall of %d frames changed the message; %+v", frames, taped)
+			}
+		})
+	}
+}
+
+func TestAMessageThatBeginsInAStallOwnsToWhatItHasNoRoomFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spoken := func(audio []byte) time.Duration {
+			return time.Duration(len(audio)-bytes.Count(audio, []byte{media.Quiet})) * sampleTime
+		}
+		s := record(t)
+		said, taped := s.talkThroughStall(0, 200), s.finished()
+		if lacks := spoken(said) - spoken(s.file(t)); (lacks - taped.Lost).Abs() > packetTime {
+			t.Errorf("it lacks %v; %+v", lacks, taped)
+		}
+	})
+}

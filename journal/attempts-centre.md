@@ -31,3 +31,6 @@
 | A fax waits 25 s for a refusal of T.38. | See its page | [Fixed](bugs/fax-waits-for-repeated-refusals.md). |
 | A `#` just after the beep is thrown away. | Read | Left. It is lost only if it comes in the same report as the beep's end. Keeping it could let a caller's "##" cut a message short. |
 | A mailbox that does not exist never says that it is locked. | Read | Left. Calling its extension tells the same, and counting guesses for it would let a stranger fill the store. |
+| A message lacks speech after a stall of the caller's link. | Its script | [Fixed](bugs/voicemail-stalled-link-loses-speech.md). |
+| Empty keep-alives make a room's recordings list silence as lost. | Its script | [Fixed](bugs/centre-keep-alive-listed-as-lost-speech.md). |
+| During a whisper, a converted call's recording lacks the other party. | Its script | [Fixed](bugs/centre-whisper-drops-converted-party.md). |

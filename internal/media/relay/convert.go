@@ -34,6 +34,8 @@ func (a *anchor) deliverBesideMix(data []byte, w *worker) (ready, taken bool) {
 		return false, false
 	case a.recordsMix():
 		a.conversation.Beside(p)
+	case mix.Converts() && a.conversation != nil:
+		a.conversation.HeardIn(mix.Peer.Of(p.PayloadType()), p)
 	default:
 		a.recordHeard(p)
 	}

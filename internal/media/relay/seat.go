@@ -66,6 +66,9 @@ func (a *anchor) followMix(spec *media.Spec) {
 // speak passes an RTP packet of the end's to its mixer.
 func (a *anchor) speak(p packet.RTP, w *worker) {
 	codec := a.spec.Codecs.Of(p.PayloadType())
+	if len(p.Payload()) == 0 { // A keep-alive, which the mixer would take for an account.
+		codec = media.NoCodec
+	}
 	audible := a.spec.Mix.Speaks != 0 && !a.orders.holds && (!a.prompting() || a.orders.peer.IsValid())
 	if a.seat.account.Follow(p, audible, codec != media.NoCodec) {
 		a.renderAccount(w)

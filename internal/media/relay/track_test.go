@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zaf/g711"
+
 	"stayline/internal/media"
 	"stayline/internal/media/music"
+	"stayline/internal/media/packet"
 	"stayline/internal/media/spoken"
 	"stayline/internal/recording"
 	"stayline/internal/sounds"
@@ -183,5 +186,37 @@ func TestG711UnderADynamicTypeIsRecordedAndHasMusic(t *testing.T) {
 	eventually(t, "music", func() bool {
 		p, _ := caller.receive(hush)
 		return len(p) == 172 && p[1] == 97
+	})
+}
+
+func TestAnEmptyKeepAliveIsNoLostSpeech(t *testing.T) {
+	a, w := &anchor{}, &worker{}
+	a.spec.Mix, a.seat, w.routes = media.Mix{Speaks: media.Floor}, &seat{}, &routes{}
+	a.seat.routes = w.routes
+	a.speak(append(packet.NewRTP(nil, media.TypePCMU, false, 1, 160, 1), make([]byte, 160)...), w)
+	a.speak(packet.NewRTP(nil, media.TypePCMU, false, 2, 32000, 1), w)
+	if count := a.seat.account.Frame().Timestamp; count != 1 {
+		t.Errorf("%d packets were taken for speech", count)
+	}
+}
+
+func TestAConvertedPeerIsRecordedDuringAWhisper(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	st, x := newStudio(s)
+	agent, wide := s.call(x, x, func(a, b *media.Spec) {
+		a.Codecs, b.Codecs = media.Codecs{Play: media.PCMU}, media.Codecs{Play: media.Opus, Opus: 111}
+		a.Mix, b.Mix = roomAt(x, "a"), roomAt(x, "a")
+		a.Mix.Peer, b.Mix.Peer = b.Codecs, a.Codecs
+		a.Mix.Hears |= media.Whisper
+	})
+	st.record(agent)
+	speech, sent := must(spoken.Packets("goodbye")), 0
+	eventually(t, "the peer's speech in the recording", func() bool {
+		sent++
+		wide.send(append(packet.NewRTP(nil, 111, false, uint16(sent), uint32(960*sent), wide.ssrc), speech[sent%len(speech)]...), wide.spec.Anchor)
+		time.Sleep(music.FrameTime)
+		audio, _ := st.heard()
+		return slices.ContainsFunc(audio, func(code byte) bool { return g711.DecodeUlawFrame(code) > 1000 })
 	})
 }

@@ -78,11 +78,17 @@ func (c *Conversation) Withheld(p packet.RTP) { c.hear(c.track.Channel&1, p, tru
 // Heard takes a packet for the end.
 func (c *Conversation) Heard(p packet.RTP) { c.hear(c.far(), p, false) }
 
+// HeardIn is Heard for a packet whose payload type is not of the end's own session.
+func (c *Conversation) HeardIn(codec media.Codec, p packet.RTP) { c.take(c.far(), codec, p, false) }
+
 // far is the channel of what the end is sent.
 func (c *Conversation) far() uint8 { return c.track.Channel&1 ^ 1 }
 
 func (c *Conversation) hear(channel uint8, p packet.RTP, muted bool) {
-	codec := c.track.CodecOf(channel, p.PayloadType())
+	c.take(channel, c.track.CodecOf(channel, p.PayloadType()), p, muted)
+}
+
+func (c *Conversation) take(channel uint8, codec media.Codec, p packet.RTP, muted bool) {
 	keyed := len(p.Payload()) == wordless && p.PayloadType() != typeComfortNoise && codec == media.NoCodec
 	if muted || len(p.Payload()) <= wordless || p.PayloadType() == typeComfortNoise {
 		codec = media.NoCodec

@@ -34,3 +34,4 @@
 | A message lacks speech after a stall of the caller's link. | Its script | [Fixed](bugs/voicemail-stalled-link-loses-speech.md). |
 | Empty keep-alives make a room's recordings list silence as lost. | Its script | [Fixed](bugs/centre-keep-alive-listed-as-lost-speech.md). |
 | During a whisper, a converted call's recording lacks the other party. | Its script | [Fixed](bugs/centre-whisper-drops-converted-party.md). |
+| A room's recordings list the loss of an unrecorded party. | Its script | [Fixed](bugs/centre-excluded-partys-loss-listed.md). |

@@ -67,7 +67,7 @@ func (x *mix) hear(from netip.AddrPort, f *Frame, frame uint32) {
 
 // lacks tells those who hear a seat of a stretch in which its speech was lost.
 func (x *mix) lacks(speaker *seat, lost stretch) {
-	if lost.empty() {
+	if lost.empty() || speaker.speaks&media.Unrecorded != 0 { // No recording would have had that.
 		return
 	}
 	for _, s := range x.seats {

@@ -28,7 +28,7 @@ The lab ran on four cores, so each scenario was scaled down. A pass at that size
 | An unreadable call is billed nothing, and its ends get no BYE. | Two stories | [Fixed](bugs/written-off-call-billed-nothing.md), but for the BYE where no part of it can be read. |
 | `silent_ms` is wrong around a cut from the phones, or a drain after one. | Five stories | [Fixed](bugs/silence-misses-a-cut-before-a-handover.md). |
 | Bills were wrong with slow disks. | The scenario of `gray-slow-disks-stall-takeover`, four times | Three runs failed, all with seed 1. [Two causes are fixed](bugs/slow-saves-misdate-an-heirs-bills.md), and one is left. The run after the fixes still had a doubt on two calls that ended 1.5 s before their owner died, and a carrier without a re-INVITE 15 s after the loss, which I did not trace. |
-| Bills were short when a rack of a hundred servers was lost. | `growth` with 9 servers, of which one and then three are lost, and 700 short calls | It passed. Two tries with 16 servers overloaded the cores. With 1% loss and many holds, one call was stuck for the run's last 45 s, with no record. Its carrier had hung up 0.1 s after the holding phone's fixed address was lost. That is not traced, and two more runs were void. |
+| Bills were short when a rack of a hundred servers was lost. | `growth` with 9 servers, of which one and then three are lost, and 700 short calls | It passed. Two tries with 16 servers overloaded the cores. With 1% loss and many holds, one call was stuck for the run's last 45 s, with no record. Its carrier had hung up 0.1 s after the holding phone's fixed address was lost. That is [fixed](bugs/phone-that-ignores-options-gets-no-bye.md). Two more runs were void. |
 | Calls of 2 to 3 s without SDP were billed nothing on crowded cores. | An outage of 11 s, with 60% of ends making late offers, alone and beside another run | Alone it passed, with 990 calls. Crowded, the run was void and had eight wrong bills, one of 31 ms for 2.1 s. In the three that I read, the lost owner had last vouched for its calls 3 s before the fault, and the doubt covered the truth. Unchanged. |
 | A record was unexpected after a drain on a crowded machine. | Two drains with 1,018 calls, many of them transferred | It passed. My first scenario drained two of three members, and so showed nothing. |
 | An address that goes home between sites gives a needless doubt. | `sites-quarter`, seed 152886, with 4 servers and 1,938 short calls | No bill was wrong. One call had a gap of 400 ms in the drain. |

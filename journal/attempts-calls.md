@@ -41,3 +41,4 @@
 | A phone rings for a caller that was refused or has given up. | Read | Not fixed. A refusal must work without the store, so it dies with its server. Bytes that a sender's kernel has held back are the same as fresh ones. |
 | A slow reader loses its queued messages in a drain, and a key by INFO gets 500 in a blip. | Nothing | Not reached. |
 | Five gaps against the RFCs | A new test for each | [Four are fixed](bugs/sip-gaps-against-the-rfcs.md). [The fifth is open](bugs/transfer-rebinds-payload-number.md) after an attempt that failed. |
+| An emergency call without an offer had no audio either way for 5.4 s after its answer, with syncs of 2.5 s and a drain. | The ends' logs and the code were read. Nothing was run. | Traced, and not fixed. The call used SRTP, so the caller's key came only in its ACK. An anchor gets a key after the save that holds it, and the call's two saves before had taken 5.2 s each. Without SRTP, audio passes ahead of the ACK (`AwaitsAnswer`). The drain was of another server, and the call kept its owner. A fix would have to give an anchor a key that is not yet stored. |

@@ -94,3 +94,22 @@ func TestSeedsThatOnceGaveAShortBill(t *testing.T) {
 		replaySeeds(t, drawLoans, map[string][]uint64{"a heartbeat that had waited for the store dated a loss": {15025334}})
 	})
 }
+
+// The heir's re-INVITE is lost, and the carrier's BYE ends its copies. So nothing has shown that the new way leads to the phone.
+func TestPhoneThatIgnoresOptionsIsClearedAfterItsFixedAddressIsLost(t *testing.T) {
+	tellEach(t, Plan{Fixed: true}, []bool{false, true}, func(s *stage, holds bool) {
+		s.alice.Quirks.IgnoresOptions = true
+		phone, carrier := s.call(s.alice, outside, s.carrier)
+		if s.pause(4 * time.Second); holds {
+			s.hold(phone, carrier, true)
+		}
+		s.pause(time.Second)
+		s.world.street.dropped = "INVITE "
+		s.world.faults.strike(Fault{Kind: Crash, For: time.Minute}, s.owner().node)
+		s.pause(100 * time.Millisecond)
+		if carrier.HangUp(trace.HungUp); !s.await(4*time.Second, phone.Over) {
+			s.broken("the phone is still in its call")
+		}
+		s.expectBill(phone, carrier, billingError)
+	})
+}

@@ -36,6 +36,8 @@ type request struct {
 	heldUntil time.Time
 	// early says that it left before the ACK of the caller's 200, which it may therefore have overtaken.
 	early bool
+	// standsIn says that it is an empty INFO in place of an OPTIONS that had no response.
+	standsIn bool
 }
 
 // Add queues a request.
@@ -118,7 +120,7 @@ func (q *Queue) settle(s Side) {
 		r.Seq = s.Next()
 	}
 	r.early = s.In.first() && s.In.Accepted()
-	if r.Method == sipgo.INFO && !r.probes(s.Leg) {
+	if r.Method == sipgo.INFO && !r.probes(s.Leg) && !r.standsIn {
 		r.Digit = &digit{Flow: s.Path.Flow, At: s.Now}
 		s.Note(Requested)
 	}
@@ -202,6 +204,13 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	}
 }
 
+// askByInfo sends an empty INFO, and then the OPTIONS in flight anew. Our BYE waits for a phone that has answered nothing on a
+// guessed flow, and one that ignores OPTIONS would pass for one whose NAT admits nothing there.
+func (q *Queue) askByInfo() {
+	*q.head() = request{Client: txn.Client{Method: sipgo.OPTIONS}}
+	*q = slices.Insert(*q, 0, &request{Client: txn.Client{Method: sipgo.INFO}, standsIn: true})
+}
+
 func (q *Queue) tick(s Side) {
 	r := q.head()
 	if r == nil || s.putsOff(r.Expires) {
@@ -214,6 +223,10 @@ func (q *Queue) tick(s Side) {
 		} else if r.probes(s.Leg) {
 			q.pop()
 			s.Presence().insist()
+			return
+		}
+		if r.Method == sipgo.OPTIONS && s.Life.HoldsBye() && s.Path.Guessed && r.Interval > 2*txn.T1 {
+			q.askByInfo()
 			return
 		}
 		if r.Digit.stranded(s, &r.Client) {

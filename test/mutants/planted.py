@@ -58,6 +58,7 @@ def check(office: k.Office) -> dict[str, bool]:
     return checks
 
 
+h.PANICS_PLANTED = True
 with h.scratch() as folder:
     os.environ["STAYLINE"] = shutil.copy(os.environ["STAYLINE"], folder)  # The cluster's user must reach it.
     with k.office(*LEASE) as running:

@@ -22,6 +22,7 @@ KIT = Path(__file__).resolve().parents[1]
 CACHE = Path(tempfile.gettempdir()) / "stayline-repro"
 AS_USER: dict[str, Any] = {"user": 65534, "group": 65534, "extra_groups": []} if os.geteuid() == 0 else {}
 RELEASED = "5ba84b4"
+PANICS_PLANTED = False
 Json = dict[str, Any]
 
 
@@ -56,7 +57,7 @@ def discard(folder: Path) -> None:
     """Deletes a cluster's folder, and raises if a node has logged a panic and gone on, which no end need have noticed."""
     panicked = [str(log.relative_to(folder)) for log in [*folder.glob("*.log"), *folder.glob("cluster/*/log")] if b"a panic ends one " in log.read_bytes()]
     shutil.rmtree(folder, ignore_errors=True)
-    if panicked:
+    if panicked and not PANICS_PLANTED:
         raise RuntimeError("a panic is logged in " + ", ".join(panicked))
 
 

@@ -35,3 +35,15 @@ The second run of 5eaeefac **failed**, with ten stale packets or requests and on
 | Time that the cores waited for their host, s | 106, 16, 22 | 160, 5, 136 |
 
 The relay is again about 10% behind. But packets that pass no relay cost 11% more in the same runs, so the cause may lie outside it. The silence was longer in all three pairs, once on the quieter host; that was not traced.
+
+## A fourth comparison
+
+| | ca0c8924 | 0a7336b6 |
+|---|---|---|
+| CPU for a call, ms | 3.42, 2.91, 2.96 | 3.07, 3.15, 3.04 |
+| Set-up at p99, ms | 649, 86, 102 | 98, 124, 123 |
+| Relayed calls for each core | 1,882, 1,644, 1,767 | 1,785, 1,664, 1,781 |
+| Worst silence after a server's loss, ms | 102, 98, 94 | 83, 106, 85 |
+| Time that the cores waited for their host, s | 35, 70, 12 | 17, 4, 5 |
+
+This time the relay is level and the silence no longer, so the earlier differences may have been the host's. A call costs 4% more processor time at the medians, and its set-up 20 ms more at p99. The probes of silent parties, and a takeover without standbys, were not measured.

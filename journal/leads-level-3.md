@@ -4,16 +4,16 @@ None of these has a script. "Read" means that a tester or a fixer saw it in the 
 
 | Part | Lead | Evidence |
 |---|---|---|
-| Starved clusters | With a load of 180 on 32 cores, five tests of upgrades failed for gaps in drains or a false takeover, and one of them lost 18 calls. | One run, not traced |
-| Reach | After a dark office, a real cut was not relieved in 30 s. A carrier that stopped answering OPTIONS drained the servers that had no phones. | Once each, before the last fixes to reach |
-| Reach | A crash's heir that is cut off from its phones alone keeps the address if a carrier answers. A trunk stays if only its carrier's path is cut. | Read |
-| Drains | A hung hook on the heir gave 28 s of silence. `drain --site` skips a fenced server. | Once; read |
-| Bills | Drain seed 91000942 is 1.15 s short. | Repeats |
-| Sound | An old image that runs alone for over an hour still expires sound. A message that ends before its server notices a cut counts as heard. Sealing does not compare with what was stored. | Read |
+| Starved clusters | With a load of about 200 on 32 cores, tests of upgrades failed for gaps in drains or a false takeover, and one of them lost 18 calls. Several clusters did not start in 30 s. | Several runs, not traced |
+| Sites | The audit's seed 2803 with ten faults of sites broke P6, P7 and P12. Cuts of all uplinks for 31 s gave three wrong bills of legs and four wrong lamps. | Once each, on crowded cores |
+| Trunks | A server that gives its only address up for a carrier stays on probation until it restarts. BYEs went unanswered after a TCP trunk's return, probably by the script's own fault. | Read; once |
+| Bills | Three legs were billed 1.4 to 2 s off with no doubt, on slow disks. 1,426 further calls did not repeat that. | Once each |
+| Timers | Probes, session timers and a queue's longest wait do not yet wait for the messages that came before them in a stall. | Read |
+| Sound | Two soaks that shared four cores with other clusters had missing and reordered packets. Both passed alone. | Once, not traced |
+| Sound | A restarted leader may lift the limit on sound files until its first round of repairs. An archive that is unwritable from the start is named by `status`, but raises no `archive_failing`. | Read |
+| Mailboxes | Putting a group's members in another order keeps its closed mailbox from reopening. | Read |
 | Call-backs | A customer may be called twice after a 183 without SDP. A carrier's lasting 403 may have one offered for 24 hours. | Read |
-| Emergency calls | A queue accepts as an agent the tenant's own number that leads to a panic group. | Read |
-| Rooms | Orders to a new room can reach a deleted room's parties. `dial_extensions` may reach a room through a phone's forward. | Read |
-| Queues | A new queue inherits a deleted one's counts. A supervisor is dropped in an attended transfer. A caller with only G.729 is cleared when an agent with G.711 answers. | Read |
-| API | A tenant past the limit of 8 MiB got 422 for removing a mailbox. | Once each |
-| Keys | Chromium advances a long key's timestamp by 66,240, so it may count twice across a takeover. | Read |
+| Browsers | After a crossed hold, a called Chromium's track stayed muted to WebAudio. | Once |
+| API | A tenant past the limit of 8 MiB got 422 for removing a mailbox. A search does not find `hidden_from`. `doctor` exited with 1 just after a force. | Once each |
+| The lab | Its judge of recordings does not know of a pause that an attended transfer brings along, and so failed `small-recordings` in an upgrade. | Once |
 | Scripts | `operator-rollback-refuses-config` says BUG because a new cluster starts at the highest level, which c33e5c9 cannot read. It no longer reaches its own check. | One run |

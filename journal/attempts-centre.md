@@ -35,3 +35,12 @@
 | Empty keep-alives make a room's recordings list silence as lost. | Its script | [Fixed](bugs/centre-keep-alive-listed-as-lost-speech.md). |
 | During a whisper, a converted call's recording lacks the other party. | Its script | [Fixed](bugs/centre-whisper-drops-converted-party.md). |
 | A room's recordings list the loss of an unrecorded party. | Its script | [Fixed](bugs/centre-excluded-partys-loss-listed.md). |
+
+## Older limits that were only read again
+
+| Limit | Why it stays |
+|---|---|
+| A forced history and the old one both go on behind a cut. | They never meet, so neither can know. It is [the open bug of a force](bugs/store-four-of-five-serve-behind-force.md). |
+| A transfer fails if an outage of 32 s begins before its confirmation is saved. | [The proof](bugs/late-transfer-of-a-lenient-phone.md) that one of two errors must happen stands. |
+| SIP and audio are in clear text by default. | Demanding TLS and SRTP would shut out every phone that is set up without them. |
+| Signed calls have no revocation lists or `div` tokens. | Both would be new features, and the manual says that they are absent. |

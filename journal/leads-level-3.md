@@ -16,4 +16,3 @@ None of these has a script. "Read" means that a tester or a fixer saw it in the 
 | Browsers | After a crossed hold, a called Chromium's track stayed muted to WebAudio. | Once |
 | API | A tenant past the limit of 8 MiB got 422 for removing a mailbox. A search does not find `hidden_from`. `doctor` exited with 1 just after a force. | Once each |
 | The lab | Its judge of recordings does not know of a pause that an attended transfer brings along, and so failed `small-recordings` in an upgrade. | Once |
-| Scripts | `operator-rollback-refuses-config` says BUG because a new cluster starts at the highest level, which c33e5c9 cannot read. It no longer reaches its own check. | One run |

@@ -87,6 +87,7 @@ type Leg struct {
 	leastStep   uint32          // The least by which the end's CSeq has risen.
 	probeAt     time.Time       // When the end is next asked whether it is there.
 	spokeAt     time.Time       // When its last message came.
+	echoedInfo  bool            // The last probe that it accepted was an INFO, so its stack is tested with one.
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.

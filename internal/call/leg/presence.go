@@ -56,7 +56,7 @@ func (s Presence) settleProbe() {
 		s.offers().want(0)
 		s.offers().settle()
 	case s.Life.PulsesByInfo():
-		s.Queue.Add(sipgo.INFO, txn.Content{})
+		s.Queue.ask(true)
 	default:
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
 		if anchor := s.Audio.Anchor; s.Life.Touch() != liveness.InTouch && s.View.Reachable(anchor.Addr()) && !slices.Contains(s.Reports, anchor) {
@@ -151,7 +151,7 @@ func (s Presence) Inquire() (settled bool) {
 	if next.Settled || !s.Life.HoldsBye() && !next.TestStack {
 		s.Queue.drop(sipgo.OPTIONS)
 	} else if (next.AskEnd || next.TestStack) && len(s.Queue) == 0 {
-		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+		s.Queue.ask(next.TestStack && s.echoedInfo)
 	}
 	return next.Settled
 }

@@ -36,8 +36,26 @@ type request struct {
 	heldUntil time.Time
 	// early says that it left before the ACK of the caller's 200, which it may therefore have overtaken.
 	early bool
-	// standsIn says that it is an empty INFO in place of an OPTIONS that had no response.
+	// standsIn says that it is an empty INFO in place of OPTIONS. Its response shows no more than one to that.
 	standsIn bool
+}
+
+// role returns the method whose rules it follows.
+func (r *request) role() sipgo.RequestMethod {
+	if r.standsIn {
+		return sipgo.OPTIONS
+	}
+	return r.Method
+}
+
+// ask queues OPTIONS, or an empty INFO in its place.
+func (q *Queue) ask(byInfo bool) { *q = append(*q, question(byInfo)) }
+
+func question(byInfo bool) *request {
+	if byInfo {
+		return &request{Client: txn.Client{Method: sipgo.INFO}, standsIn: true}
+	}
+	return &request{Client: txn.Client{Method: sipgo.OPTIONS}}
 }
 
 // Add queues a request.
@@ -49,7 +67,7 @@ func (q *Queue) Add(method sipgo.RequestMethod, content txn.Content) {
 func (q *Queue) Full() bool { return len(*q) >= maxQueued }
 
 func (q *Queue) drop(methods ...sipgo.RequestMethod) {
-	*q = slices.DeleteFunc(*q, func(r *request) bool { return slices.Contains(methods, r.Method) })
+	*q = slices.DeleteFunc(*q, func(r *request) bool { return slices.Contains(methods, r.role()) })
 }
 
 // head returns the first request, or nil.
@@ -124,7 +142,7 @@ func (q *Queue) settle(s Side) {
 		r.Digit = &digit{Flow: s.Path.Flow, At: s.Now}
 		s.Note(Requested)
 	}
-	if r.Client = s.wire().begin(r.Method, r.Seq); r.probes(s.Leg) {
+	if r.Client = s.wire().beginAs(r.role(), r.Method, r.Seq); r.probes(s.Leg) {
 		r.Next = s.Now.Add(txn.T1) // On any transport.
 	} else if r.Method == sipgo.OPTIONS && s.State == Ringing {
 		r.Expires = s.Presence().callerDue()
@@ -186,10 +204,12 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.Call.End(routing.ServerLost, s.Now)
 	case r.probes(s.Leg) && r.Fork != nil:
 		s.Life.Tested(res.IsSuccess())
-	case r.Method == sipgo.OPTIONS:
+	case r.role() == sipgo.OPTIONS:
+		if res.IsSuccess() {
+			s.echoedInfo = r.standsIn
+		}
 		s.Presence().probed(res)
 	case r.probes(s.Leg) && !res.IsSuccess():
-		s.Life.InfoRefused(r.Seq, dialogFailed(res.StatusCode), s.Arrived)
 		s.Presence().insist()
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
@@ -207,8 +227,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 // askByInfo sends an empty INFO, and then the OPTIONS in flight anew. Our BYE waits for a phone that has answered nothing on a
 // guessed flow, and one that ignores OPTIONS would pass for one whose NAT admits nothing there.
 func (q *Queue) askByInfo() {
-	*q.head() = request{Client: txn.Client{Method: sipgo.OPTIONS}}
-	*q = slices.Insert(*q, 0, &request{Client: txn.Client{Method: sipgo.INFO}, standsIn: true})
+	*q = slices.Replace(*q, 0, 1, question(true), question(false))
 }
 
 func (q *Queue) tick(s Side) {

@@ -29,7 +29,12 @@ func (w wire) origin(flow sip.Flow) dialog.Origin {
 
 // begin starts the transaction of a request that is being sent now.
 func (w wire) begin(method sipgo.RequestMethod, seq uint32) txn.Client {
-	if method == sipgo.OPTIONS {
+	return w.beginAs(method, method, seq)
+}
+
+// beginAs is begin for a request that may stand in for one of another method.
+func (w wire) beginAs(role, method sipgo.RequestMethod, seq uint32) txn.Client {
+	if role == sipgo.OPTIONS {
 		w.Life.AskedLightly(seq, w.Now)
 	} else {
 		w.Life.Asked(seq, w.Now)

@@ -18,6 +18,8 @@ import (
 //     more OPTIONS tests whether that gets a 200 too.
 //   - Where probes stand in for an end's BYE, that would be too late. Its stack is then asked at once about a dialog that
 //     it never had, and if it accepts that, each probe is a re-INVITE.
+//
+// A 200 to an empty INFO that is sent in place of OPTIONS is an echo too.
 
 // Echo is what became of OPTIONS.
 type Echo uint8
@@ -47,6 +49,7 @@ func (w *Watch) Probed(seq uint32, echo Echo, due bool, came wiretime.Time) (rei
 		w.findings |= echoesAlways
 	case echo == Accepted && !b.gone():
 		raise(&w.echoed, q.at)
+		w.pulse.overdue = 0
 	}
 	copiesOver := w.Back().Add(byeCopies)
 	spared := w.probes.spared && echo == Accepted && w.Touch() == Interrupted && !due && copiesOver.Sub(w.lost().at) < txn.Timeout

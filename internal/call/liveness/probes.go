@@ -51,6 +51,7 @@ type probes struct {
 type question struct {
 	seq      uint32
 	at       time.Time
+	light    bool // No response to it is proof.
 	answered bool
 	replied  bool // It has had a response of any kind.
 }
@@ -61,10 +62,10 @@ type Request struct {
 	At  time.Time `cbor:"2,keyasint"`
 }
 
-// AskedLightly is Asked for OPTIONS, which never decides that an end is gone: some ignore it.
+// AskedLightly is Asked for OPTIONS or an INFO in its place, which never decides that an end is gone: some ignore it.
 func (w *Watch) AskedLightly(seq uint32, now time.Time) {
-	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now}
-	w.probes.againAt, w.probes.unanswered = time.Time{}, Request{seq, now}
+	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now, light: true}
+	w.probes.againAt, w.probes.unanswered = time.Time{}, Request{}
 	if w.pulse.next {
 		if w.pulse.next, w.pulse.seq = false, seq; w.pulse.replies {
 			w.pulse.pending = cmp.Or(w.pulse.pending, wiretime.Departure(now))
@@ -74,7 +75,9 @@ func (w *Watch) AskedLightly(seq uint32, now time.Time) {
 
 // Asked notes that a request with a new CSeq is being sent to the end.
 func (w *Watch) Asked(seq uint32, now time.Time) {
-	if w.AskedLightly(seq, now); w.probes.insisting && w.inquiry == nil {
+	w.AskedLightly(seq, now)
+	w.probes.last.light, w.probes.unanswered = false, Request{seq, now}
+	if w.probes.insisting && w.inquiry == nil {
 		w.probes.insisting, w.probes.deciding, w.probes.unsent, w.probes.overdueAt = false, true, true, now.Add(probePatience)
 	}
 }
@@ -96,7 +99,7 @@ func (w *Watch) Responded(seq uint32) {
 		}
 	}
 	for _, q := range []*question{&w.probes.last, &w.probes.previous} {
-		if q.seq == seq && !q.answered && !q.at.IsZero() && !w.inquiry.gone() {
+		if q.seq == seq && !q.light && !q.answered && !q.at.IsZero() && !w.inquiry.gone() {
 			q.answered = true
 			w.showed(q.at)
 		}
@@ -208,9 +211,12 @@ func (w *Watch) Probe(sparing bool) (reinvite bool) {
 // unanswered is the end Unresponsive, since some ignore OPTIONS. Audio that has come meanwhile is answer enough,
 // unless it is the end's new connection that is in question.
 func (w *Watch) Insist() (reinvite bool) {
-	if p := &w.pulse; p.seq != 0 && p.seq == w.probes.last.seq && !p.replies && w.Touch() == InTouch {
-		p.fail()
-		return false
+	if p := &w.pulse; p.seq != 0 && p.seq == w.probes.last.seq && w.Touch() == InTouch {
+		if !p.replies {
+			p.fail()
+			return false
+		}
+		p.overdue++
 	}
 	if p := &w.pulse; p.seq == 0 && p.failed == 0 && w.Touch() == InTouch { // Its first pulse had better be of the other kind.
 		p.fail()

@@ -18,11 +18,15 @@ type pulse struct {
 	seq      uint32        // Of the last.
 	replies  bool          // It has replied to one.
 	failed   int           // How many it has refused, or ignored before it had replied to any.
+	overdue  int           // How many in a row it has left unanswered for too long, after it had replied to one.
 	repeated uint32        // The last that was sent twice.
 }
 
 // pulseTries allows for the loss of one pulse of each kind. An end that has failed so many is left alone.
 const pulseTries = 4
+
+// overduePulses in a row have each cost a re-INVITE. The end then gets no more until it accepts another probe in time.
+const overduePulses = 2
 
 func (p *pulse) fail() {
 	if p.replies, p.failed = false, p.failed+1; p.failed < pulseTries {
@@ -32,17 +36,6 @@ func (p *pulse) fail() {
 
 // PulsesByInfo reports whether the probe that is being sent is a pulse of that kind.
 func (w *Watch) PulsesByInfo() bool { return w.pulse.next && w.pulse.failed%2 == 1 }
-
-// InfoRefused takes a refusal of an empty INFO, and whether it says that the end is gone.
-func (w *Watch) InfoRefused(seq uint32, gone bool, came wiretime.Time) {
-	switch {
-	case seq != w.pulse.seq:
-	case gone:
-		w.miss(came)
-	default:
-		w.pulse.replies = false
-	}
-}
 
 // miss takes a response to a pulse which says that the end is gone. A re-INVITE decides that, and an end that stays must not
 // get one for each pulse.
@@ -103,6 +96,7 @@ const (
 
 // AllowPulses says whether the end may be asked so often.
 func (w *Watch) AllowPulses(allowed bool) {
+	allowed = allowed && w.pulse.overdue < overduePulses
 	switch w.pulse.allowed = allowed; {
 	case !w.Answered() || !w.GoneBy.IsZero() || w.Touch() != InTouch:
 	case !w.audio.silent():

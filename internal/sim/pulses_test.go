@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/trace"
+)
+
+// acceptAnyInfo puts a border controller before a party. It ignores OPTIONS, and accepts INFO whatever became of the dialog.
+func (s *stage) acceptAnyInfo(e *end) {
+	p := e.party
+	p.Quirks.IgnoresOptions = true
+	s.world.street.detain = func(data []byte, _ func()) bool {
+		if !bytes.HasPrefix(data, []byte("INFO ")) || !bytes.Contains(data, []byte(e.DialogID())) {
+			return false
+		}
+		info, err := ua.Parse(data, p.server, p)
+		if err == nil {
+			p.Send(ua.Response(info, 200, "", ""), p.server)
+		}
+		return err == nil
+	}
+}
+
+func TestAnInfoThatIsAcceptedForAVanishedEndAddsNothingToItsBill(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.carrier, alice, s.alice)
+		s.acceptAnyInfo(caller)
+		s.hold(caller, callee, true)
+		caller.Drop(trace.HungUp)
+		s.pause(20 * time.Second)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, caller, billingError)
+	})
+}
+
+func TestASlowSilentEndGetsFewReinvitesAndPulsesOnceItIsQuickAgain(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.carrier, alice, s.alice)
+		s.hold(caller, callee, true)
+		s.pause(5 * time.Second)
+		slow, sent := true, map[string]int{}
+		seen := map[string]bool{}
+		s.world.street.detain = func(data []byte, deliver func()) bool {
+			first, _, _ := bytes.Cut(data, []byte(" "))
+			method := string(first)
+			if method != "INVITE" && method != "OPTIONS" || !bytes.Contains(data, []byte(caller.DialogID())) {
+				return false
+			}
+			if !seen[string(data)] {
+				sent[method]++
+			}
+			if seen[string(data)] = true; slow {
+				s.world.after(1200*time.Millisecond, deliver)
+			}
+			return slow
+		}
+		if s.pause(30 * time.Second); sent["INVITE"] > 2 {
+			s.broken("it got %d re-INVITEs", sent["INVITE"])
+		}
+		slow = false
+		s.pause(30 * time.Second)
+		clear(sent)
+		if s.pause(7 * time.Second); sent["OPTIONS"] < 9 {
+			s.broken("it got %d pulses in 7 s", sent["OPTIONS"])
+		}
+		caller.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, billingError)
+	})
+}

@@ -10,7 +10,7 @@
 
 **Fix.** Both kinds of INFO now follow the rules of OPTIONS. A stack whose last echo was to an INFO is tested with an INFO when its dialog is over.
 
-**Cost.** Such a vanished end is cleared by the re-INVITE that comes every five minutes, like one that accepts any OPTIONS. Before the pulses that took 30 s.
+**Cost.** Such a vanished end is cleared by the re-INVITE that comes every five minutes, like one that accepts any OPTIONS. Before the pulses that took 30 s. It is billed until its last proof, with a doubt: 2.0 s for the call above.
 
 **What is left.** These were read, and not run. The kind of the last echo is not stored, so an heir that has had none tests the stack with OPTIONS. The one INFO that spares a local phone its re-INVITE after a takeover is still proof.
 

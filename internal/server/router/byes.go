@@ -14,34 +14,48 @@ import (
 // keptByes is more than a server's ends send while one of them repeats its own.
 const keptByes = 1 << 14
 
-// byes knows when each BYE that was lately passed on first came, which dates its hang-up.
-type byes struct{ *recent.Map[byeKey, peer.SIP] }
+// arrivals knows when each BYE and each 200 to an INVITE that was lately passed on first came, which dates a hang-up or an answer.
+// They are kept apart, so that the 200s of a takeover push no BYE out.
+type arrivals struct {
+	byes, answers *recent.Map[copyKey, peer.SIP]
+}
 
-type byeKey struct {
+type copyKey struct {
 	digest   [sha256.Size]byte
 	flow     sip.Flow
 	rerouted bool
 }
 
-func newByes() byes { return byes{recent.New[byeKey, peer.SIP](keptByes)} }
+func newArrivals() arrivals {
+	return arrivals{recent.New[copyKey, peer.SIP](keptByes), recent.New[copyKey, peer.SIP](keptByes)}
+}
+
+func isAnswer(received *peer.SIP) bool {
+	response, _ := received.Message.(*sipgo.Response)
+	return response != nil && response.IsSuccess() && response.CSeq() != nil && response.CSeq().MethodName == sipgo.INVITE
+}
 
 func isBye(received *peer.SIP) bool {
 	request, _ := received.Message.(*sipgo.Request)
 	return request != nil && request.Method == sipgo.BYE
 }
 
-// first returns a message as it first came, and reports whether it is a later copy of a BYE.
-func (b byes) first(message peer.ToOwner) (first peer.ToOwner, later bool) {
+// first returns a message as it first came, and reports whether it is a later copy of a BYE or an answer.
+func (a arrivals) first(message peer.ToOwner) (first peer.ToOwner, later bool) {
 	received := message.SIP
-	if received == nil || !isBye(received) {
+	if received == nil || !isBye(received) && !isAnswer(received) {
 		return message, false
 	}
-	key := byeKey{sha256.Sum256(received.Text()), received.Flow, received.Rerouted}
-	earliest, known := b.Get(key)
+	seen := a.byes
+	if isAnswer(received) {
+		seen = a.answers
+	}
+	key := copyKey{sha256.Sum256(received.Text()), received.Flow, received.Rerouted}
+	earliest, known := seen.Get(key)
 	if !known || !earliest.At.Before(received.At) {
 		earliest = *received
 		earliest.Message, earliest.Data = nil, nil // Any copy has them.
-		b.Put(key, earliest)
+		seen.Put(key, earliest)
 		return message, false
 	}
 	earliest.Message, earliest.Data, message.SIP = received.Message, received.Data, &earliest

@@ -140,7 +140,7 @@ func (r *Router) unanswered(k kept) bool {
 	case *sipgo.Request:
 		matters = !m.IsAck() && received.Caller == nil && (received.Flow.Transport.Reliable() || m.Method == sipgo.BYE)
 	case *sipgo.Response:
-		matters = m.IsSuccess() && m.CSeq().MethodName == sipgo.INVITE
+		matters = isAnswer(received)
 	}
 	return k.sole && matters && !r.Routes.heardSince(k.message.Call, k.at)
 }
@@ -178,7 +178,7 @@ func (r *Router) NoteView(before *cluster.View) {
 
 func (r *Router) detour(k kept) {
 	if others := r.View.Thirds(r.Self, k.to); len(others) > 0 {
-		k.message, _ = r.byes.first(k.message) // The first copy's own detour may have failed.
+		k.message, _ = r.arrivals.first(k.message) // The first copy's own detour may have failed.
 		k.message.Hops = 1
 		r.Tell(others[r.Rand.IntN(len(others))].Incarnation, k.message)
 	}

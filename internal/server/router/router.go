@@ -68,7 +68,7 @@ type Router struct {
 	lookups   map[ident.CallID]*lookup
 	inLookups int
 	replaying
-	byes     byes
+	arrivals arrivals
 	byeDates byeDates
 }
 
@@ -79,7 +79,7 @@ type lookup struct {
 
 // New returns a Router that holds no message.
 func New(cfg Config) *Router {
-	return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}, byes: newByes(), byeDates: newByeDates()}
+	return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}, arrivals: newArrivals(), byeDates: newByeDates()}
 }
 
 // Forwarded handles what another server took for this one's.
@@ -152,8 +152,8 @@ func (r *Router) Tell(owner ident.Incarnation, message peer.ToOwner) {
 		r.Route(message)
 		return
 	}
-	// A link may have dropped a BYE's first copy and not said so yet. The call dates the hang-up by the one that it gets first.
-	if first, later := r.byes.first(message); later {
+	// A link may have dropped the first copy and not said so yet. The call dates a hang-up or an answer by the one that it gets first.
+	if first, later := r.arrivals.first(message); later {
 		r.send(owner, r.aged(first))
 	}
 	if message = r.aged(message); message.SIP != nil { // At every hop, since the one before cannot know where the message went from here.

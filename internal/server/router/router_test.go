@@ -206,3 +206,19 @@ func TestOneArrivalOfAByeHasOneDateHoweverOftenItIsSent(t *testing.T) {
 		t.Errorf("the first copy, that again and the second are dated %v", dates)
 	}
 }
+
+// The link has stalled for longer than ReplayTime, and dropped the earlier copies.
+func TestALateCopyOfAnAnswerFollowsItsFirst(t *testing.T) {
+	r := newRig()
+	r.Routes.Learn("call", heir, 2)
+	answer, first := sipgo.NewResponse(sipgo.StatusOK, "OK"), r.Now()
+	answer.AppendHeader(&sipgo.CSeqHeader{SeqNo: 1, MethodName: sipgo.INVITE})
+	r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: answer, At: first}})
+	r.loop.Advance(2 * ReplayTime)
+	var dates []time.Time
+	r.SendPeer = func(_ ident.Incarnation, message peer.Message) { dates = append(dates, message.ToOwner.SIP.At) }
+	r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: answer, At: r.Now()}})
+	if !slices.Equal(dates, []time.Time{first, r.Now()}) {
+		t.Errorf("the owner is sent copies from %v", dates)
+	}
+}

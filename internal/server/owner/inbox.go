@@ -63,11 +63,16 @@ func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
 		}
 		o.feed(c, received.Received())
 	}
+	taker := o.calls[c.joined]
 	switch trunk := c.machine.TriedAgain(received.Message, received.Flow); {
 	case trunk != "" && !received.Rerouted:
 		o.Router.TryAgain(message, trunk)
 	case c.machine.Claims(received.Message):
 		feed()
+	case !received.Rerouted && c.busy && taker != nil && taker.machine.Claims(received.Message): // The store names it only once the join is saved.
+		rerouted := *received
+		rerouted.Rerouted = true
+		o.deliver(taker, peer.ToOwner{Call: taker.id, SIP: &rerouted})
 	case !received.Rerouted:
 		o.Router.Reroute(message, func() {
 			if o.runs(c) {

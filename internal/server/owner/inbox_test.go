@@ -13,6 +13,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/health"
 	"stayline/internal/server/part/parttest"
+	"stayline/internal/server/router"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"
 )
@@ -92,3 +93,28 @@ func TestACallerWhoWaitsForASaveGetsOnlyTheNewestHint(t *testing.T) {
 }
 
 func (claiming) TriedAgain(sipgo.Message, sip.Flow) string { return "" }
+
+// giving has given its leg to another call.
+type giving struct{ claiming }
+
+func (giving) Claims(sipgo.Message) bool { return false }
+
+// unsaved is a store in which no call has taken a leg yet.
+type unsaved struct{ router.Store }
+
+func (unsaved) Takers(_ ident.CallID, done func([]ident.CallID, error)) { done(nil, nil) }
+
+func TestAMessageFollowsItsLegWhileTheJoinIsBeingSaved(t *testing.T) {
+	env := parttest.Env(looptest.New(), parttest.View(1), 1, parttest.Dead)
+	o := New(Config{Env: env, Outages: health.NewOutages(env, nil), Router: router.New(router.Config{Env: env, Store: unsaved{}})})
+	taker := &hosted{id: "taker", machine: claiming{}, busy: true}
+	giver := &hosted{id: "giver", machine: giving{}, busy: true, joined: taker.id}
+	o.calls[giver.id], o.calls[taker.id] = giver, taker
+	phone := siptest.Phone{Extension: "100", Domain: "acme.test", CallID: "c"}
+	invite := siptest.Parse[*sipgo.Request](t, phone.Request("INVITE", "101"))
+	answer, arrived := sipgo.NewResponseFromRequest(invite, sipgo.StatusOK, "OK", nil), env.Now().Add(-time.Second)
+	o.Deliver(peer.ToOwner{Call: giver.id, SIP: &peer.SIP{Message: answer, At: arrived}})
+	if len(giver.queue) != 0 || len(taker.queue) != 1 || !taker.queue[0].(call.Received).At.Equal(arrived) {
+		t.Errorf("the giver is to get %d messages, and the taker %d", len(giver.queue), len(taker.queue))
+	}
+}

@@ -106,6 +106,7 @@ func (o *Owner) tryJoin(idle *hosted) {
 	o.stopJoining(c)
 	own, others := c.machine.Join(o.env(c), other.machine)
 	own.Save, others.Save = true, true
+	c.joined, other.joined = other.id, c.id
 	// The call that gives a leg goes first: it must let go of the leg's anchor before the other can install it.
 	giver, taker := other.outcome(others, o.View.Level), c.outcome(own, o.View.Level)
 	if own.Yields {

@@ -119,6 +119,7 @@ type hosted struct {
 	heir      ident.Incarnation // The server to which the call is handed once it is idle.
 	yieldedAt time.Time         // When it was first asked for.
 	joining   *joining          // Nil unless it waits for another call.
+	joined    ident.CallID      // The other call of its last join.
 	shown     lamps.Call
 	lanes     []*lane        // order.go
 	ordered   []awaitedOrder // ordered.go

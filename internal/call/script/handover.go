@@ -46,6 +46,14 @@ func (h *handover) take(k *media.Keys, report *media.Keyed, planned bool, now ti
 	return keys, report.Ended == nil // A holder that has left cannot say that there are no more.
 }
 
+// date returns the time of a report's news. That is the move's, if it only repeats the gap for which it was not taken then.
+func (h *handover) date(report *media.Keyed, now time.Time) time.Time {
+	if report != nil && report.Opening > 0 && report.First+uint32(len(report.Presses)) == report.Opening {
+		return cmp.Or(h.since, now)
+	}
+	return now
+}
+
 // markingCopy puts a Gap for a press that Take would drop as a copy of the last. Some ends give all presses one timestamp.
 func markingCopy(report media.Keyed, last media.Press) *media.Keyed {
 	if i := slices.IndexFunc(report.Presses, func(p media.Press) bool { return p.Marked && p.Continues(last) }); i >= 0 {

@@ -105,3 +105,15 @@ func TestChromiumsLongPressCountsOnceThroughATakeover(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForTheLastHolderDoesNotLengthenTheDoubt(t *testing.T) {
+	var s Script
+	s.Keypad.Anchor = media.Keys{On: true, Listener: 1}
+	moved, next := time.Unix(1, 0), anchor.New(2, s.Keypad.Anchor, true, 0)
+	for i := range time.Duration(3) {
+		s.Report(&media.Report{Keyed: next.Keyed()}, true, moved.Add(i*media.RepeatEvery))
+	}
+	if lasts := s.Keypad.Doubt[ByAudio].Sub(moved); lasts != keyTime {
+		t.Errorf("keys are suspect for %v", lasts)
+	}
+}

@@ -385,12 +385,12 @@ func (s *Script) Press(keys string, way Way, now time.Time) {
 
 // Report takes a report of the caller's present anchor. Planned says that its address was last moved on purpose.
 func (s *Script) Report(r *media.Report, planned bool, now time.Time) {
-	before := s.Keypad.Anchor
+	before, at := s.Keypad.Anchor, s.Keypad.handover.date(r.Keyed, now)
 	keys, all := s.Keypad.handover.take(&s.Keypad.Anchor, r.Keyed, planned, now)
 	if s.Entry.checks > 0 && s.Entry.Keys != "" && s.Keypad.handover.breaksOff(r, now) {
-		keys += string(media.Gap)
+		keys, at = keys+string(media.Gap), now
 	}
-	s.Press(keys, ByAudio, now)
+	s.Press(keys, ByAudio, at)
 	s.effects.Save = s.effects.Save || s.Keypad.Anchor != before
 	ends := r.Played != 0 && r.Played == s.Prompt.Number
 	if s.Entry.receipt.report(r, ends); ends {

@@ -19,6 +19,7 @@ type Recording struct {
 	zero     time.Time // Of offset 0.
 	onNews   func()
 	changed  chan struct{}
+	opening  opening
 	reel     reel
 
 	mu      sync.Mutex
@@ -110,7 +111,7 @@ func (r *Recording) turn() bool {
 	r.waiting = nil
 	r.mu.Unlock()
 
-	if len(packets) > 0 {
+	if packets = r.opening.pass(packets, more); len(packets) > 0 {
 		r.recorder.decode(func() {
 			for _, p := range packets {
 				r.reel.add(p)

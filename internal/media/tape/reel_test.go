@@ -48,9 +48,34 @@ func TestAMessageThatBeginsInAStallOwnsToWhatItHasNoRoomFor(t *testing.T) {
 			return time.Duration(len(audio)-bytes.Count(audio, []byte{media.Quiet})) * sampleTime
 		}
 		s := record(t)
-		said, taped := s.talkThroughStall(0, 200), s.finished()
-		if lacks := spoken(said) - spoken(s.file(t)); (lacks - taped.Lost).Abs() > packetTime {
-			t.Errorf("it lacks %v; %+v", lacks, taped)
+		placedAtOnce := record(t) // As when a long pause hides the rest of the backlog.
+		placedAtOnce.opening.over = true
+		for _, s := range []*session{s, placedAtOnce} {
+			said, taped := s.talkThroughStall(0, 200), s.finished()
+			if lacks := spoken(said) - spoken(s.file(t)); (lacks - taped.Lost).Abs() > packetTime {
+				t.Errorf("it lacks %v; %+v", lacks, taped)
+			}
 		}
 	})
+}
+
+func TestABacklogFromBeforeTheToneCostsAMessageNothing(t *testing.T) {
+	for _, before := range []int{60, 175, 500} {
+		for _, rate := range []int{2, 8, 16} {
+			synctest.Test(t, func(t *testing.T) {
+				s, sent := record(t), 0
+				var said []byte
+				for frame := before; frame < before+600; frame++ {
+					time.Sleep(packetTime)
+					said = append(said, speech(frame)...)
+					for until := min(sent+rate, frame+1); frame > before+12 && sent < until; sent++ {
+						s.Hear(append(packet.NewRTP(nil, 0, false, uint16(sent), uint32(sent*frameSize), 1), speech(sent)...), media.PCMU)
+					}
+				}
+				if taped := s.finished(); !bytes.HasSuffix(s.file(t), said) || taped.Lost != 0 {
+					t.Errorf("%d earlier frames at %d times their rate changed the message; %+v", before, rate, taped)
+				}
+			})
+		}
+	}
 }

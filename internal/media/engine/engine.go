@@ -17,6 +17,8 @@ type Packet struct {
 	Data          []byte
 	// Arrived is when the kernel got it, in Unix nanoseconds; 0 if the engine cannot tell cheaply.
 	Arrived int64
+	// Surplus says that too many newer ones wait at its port for it to be relayed.
+	Surplus bool
 }
 
 // Engine serves the audio ports of service addresses. Its methods may be called from any goroutine.

@@ -36,9 +36,12 @@ func arrivals(from engine.Lane) *lane {
 		count := 0
 		for _, p := range packets {
 			entries[count] = link.Entry{Kind: link.Arrival, To: p.Local, From: p.Remote, Data: p.Data}
-			if late && time.Since(time.Unix(0, p.Arrived)).Abs() > staleAfter {
+			switch {
+			case p.Surplus:
+				w.salvage(&entries[count])
+			case late && time.Since(time.Unix(0, p.Arrived)).Abs() > staleAfter:
 				w.discard(&entries[count])
-			} else {
+			default:
 				count++
 			}
 		}

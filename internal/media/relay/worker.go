@@ -159,10 +159,15 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 	return count, behind, len(l.lot.parked) > 0
 }
 
-// discard drops an entry that is too old to be relayed. Keys and a message lose nothing by coming late, so an anchor
-// that answers its end still takes them.
+// discard drops an entry that is too old to be relayed.
 func (w *worker) discard(e *link.Entry) {
 	stale.Inc()
+	w.salvage(e)
+}
+
+// salvage takes an entry that is not relayed. Keys and a message lose nothing by coming late, so an anchor
+// that answers its end still takes them.
+func (w *worker) salvage(e *link.Entry) {
 	if a := w.relay.anchorAt(e.To); a != nil && e.Kind == link.Arrival {
 		w.now = w.relay.now()
 		w.relay.contain(func() { w.visitLate(a, e) })

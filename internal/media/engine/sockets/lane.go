@@ -25,6 +25,7 @@ type lane struct {
 	addresses atomic.Pointer[[]netip.Addr]
 	events    [engine.BatchSize]unix.EpollEvent
 	ready     []*socket // Those of the last events that are still to be read.
+	surpluses int       // How often in a row the first of them has had a surplus.
 	found     [engine.BatchSize]*socket
 	inbox     engine.Inbox
 	packets   [engine.BatchSize]engine.Packet
@@ -62,12 +63,19 @@ func (l *lane) Receive() (packets []engine.Packet, drained bool) {
 	}
 	packets = l.packets[:0]
 	used := 0
-	for ; len(l.ready) > 0 && used+perSocket <= engine.BatchSize; l.ready = l.ready[1:] {
+	for len(l.ready) > 0 && used+perSocket <= engine.BatchSize {
 		s := l.ready[0]
-		count := l.read(s, used)
+		count, surplus := l.read(s, used)
+		if surplus {
+			l.surpluses++
+			flooded.Add(perSocket)
+		} else {
+			l.ready, l.surpluses = l.ready[1:], 0
+		}
 		drained = drained && (s.overhearing == nil || count < perSocket)
 		for ; count > 0; count, used = count-1, used+1 {
 			if p, ok := s.packet(l.inbox.Datagram(used)); ok {
+				p.Surplus = surplus
 				packets = append(packets, p)
 			}
 		}
@@ -97,22 +105,14 @@ func (l *lane) poll() bool {
 	return count < engine.BatchSize
 }
 
-// read empties a socket into the inbox from a slot on, and returns how many datagrams it kept.
-func (l *lane) read(s *socket, slot int) int {
+// read puts a socket's next datagrams in the inbox from a slot on. They are a surplus if newer ones still wait.
+// A flood costs its own port's audio, and a bounded share of the lane's time.
+func (l *lane) read(s *socket, slot int) (count int, surplus bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	count := l.inbox.Read(s.fd, slot, perSocket)
-	// A flood costs its own port's audio, and a bounded share of the lane's time. The newest are kept.
-	for range perSocket {
-		if count < perSocket || s.overhearing != nil {
-			break
-		}
-		more := l.inbox.Read(s.fd, slot, perSocket)
-		if more == 0 {
-			break
-		}
-		flooded.Add(perSocket)
-		count = more
+	if count = l.inbox.Read(s.fd, slot, perSocket); count < perSocket || s.overhearing != nil || l.surpluses == perSocket {
+		return count, false
 	}
-	return count
+	_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), 0, 0, unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
+	return count, errno == 0
 }

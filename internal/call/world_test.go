@@ -480,7 +480,7 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 		if allocation.IPv6 && allocation.Near.Is4() {
 			allocation.Near = w.home6().Addr()
 		}
-		later(call.Anchored{Leg: allocation.Leg, Anchor: netip.AddrPortFrom(allocation.Near, w.port)})
+		later(call.Anchored{Leg: allocation.Leg, Anchor: netip.AddrPortFrom(w.view.AnchorFor(allocation.Trunk, allocation.Near), w.port)})
 	}
 	for _, spec := range h.anchors {
 		if slices.Contains(effects.Ask, spec.Anchor) {

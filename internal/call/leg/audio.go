@@ -115,8 +115,8 @@ func (a *Audio) settle(s Side) {
 	allocation := Allocation{Leg: s.ID, IPv6: s.audioOverIPv6(), Onward: a.Anchor.IsValid(), Leaves: s.reserve()}
 	if s.IsPhone() {
 		allocation.Near = s.Path.Flow.Local.Addr()
-	} else if owner := s.View.Addresses[s.Route().home().Addr()].Holder; slices.Contains(s.View.Servers[owner].Misses, s.Trunk) {
-		allocation.Near = s.View.Trunks[s.Trunk].IP // The carrier does not answer the owner.
+	} else {
+		allocation.Trunk = s.Trunk
 	}
 	s.Allocations, a.allocateAt = append(s.Allocations, allocation), s.Now.Add(askAgain)
 }

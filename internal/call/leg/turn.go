@@ -91,6 +91,8 @@ type Allocation struct {
 	Leg  ID
 	Near netip.Addr
 	IPv6 bool
+	// Trunk is a carrier's, whose anchor keeps off the servers that it does not answer.
+	Trunk string
 	// Onward says that the end has an anchor which still works.
 	Onward bool
 	Leaves Reserve

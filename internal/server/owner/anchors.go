@@ -150,6 +150,7 @@ func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, trie
 	if !suits(ip) {
 		ip = o.Addresses.Home(wanted.IPv6)
 	}
+	ip = o.View.AnchorFor(wanted.Trunk, ip)
 	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
 		last, open := c.takeAllocation(ticket)
 		if !open {

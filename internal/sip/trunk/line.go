@@ -143,7 +143,7 @@ func (l *line) problem() string {
 	case len(l.record.Hosts) > 0 && bestFirst(l.record.Hosts)[0].Health == cluster.HostDown:
 		return "no host answers"
 	case l.spec.Register && !l.record.Registered: // With no refusal, its first REGISTER is on its way.
-	case l.pin != sip.AddressOf(l.spec.Address) && missedAt(l.m.view, sip.AddressOf(l.spec.Address), l.spec.Name):
+	case l.pin != sip.AddressOf(l.spec.Address) && l.m.view.MissedAt(sip.AddressOf(l.spec.Address), l.spec.Name):
 		return fmt.Sprintf("its carrier does not answer %s, so %s is used", l.spec.Address, l.pin)
 	case l.pin != sip.AddressOf(l.spec.Address) && l.spec.Pinned():
 		return fmt.Sprintf("%s is not a reachable service address, so %s is used", l.spec.Address, l.pin)

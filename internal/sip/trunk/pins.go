@@ -25,7 +25,7 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 	lasts := func(ip netip.Addr) bool { return view.Reachable(ip) && !view.Leaving(ip) }
 	families := map[string]netip.Addr{}
 	suits := func(name string, ip netip.Addr) bool { // A trunk needs an owner even if no address suits.
-		return (inet.SameFamily(ip, families[name]) || !view.HasFamily(families[name])) && !missedAt(view, ip, name)
+		return (inet.SameFamily(ip, families[name]) || !view.HasFamily(families[name])) && !view.MissedAt(ip, name)
 	}
 	var loose []string
 	for _, trunk := range trunks {
@@ -58,9 +58,4 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 		}
 	}
 	return pins
-}
-
-// missedAt reports whether an address's holder has found that the trunk's carrier answers only other servers.
-func missedAt(view *cluster.View, ip netip.Addr, trunk string) bool {
-	return slices.Contains(view.Servers[view.Addresses[ip].Holder].Misses, trunk)
 }

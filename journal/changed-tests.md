@@ -314,3 +314,10 @@ The 19 new tests that use real time or sockets passed 30 runs each on busy cores
 Eleven of them were also run in processes that were stopped at random for up to 1.2 s. One then failed, for [a fault of the mixer's](bugs/stalled-mixer-forgets-lost-speech.md).
 
 Five of the twelve tests that came with 02c2a6c5, c0ba04d7 and 67c83606 had never been seen to fail. So the parts of those fixes were undone in 14 ways, one at a time. Each made a test fail, and each of the twelve failed for its own fix.
+
+### The last changes
+
+A model that tested the last fixes read the three edits above. It found the script stricter, and the registrar's two tests still a little weaker than they once were. The menus' test is stricter on its outcome, but no longer kills the drained server in the middle of the entry.
+
+`TestAMessageThatBeginsInAStallOwnsToWhatItHasNoRoomFor` gained a case, and keeps its first. A model that had not written it read that.
+The history's load no longer counts an empty INFO as a digit. Only its author has read that change.

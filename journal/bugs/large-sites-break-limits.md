@@ -11,3 +11,5 @@ This bug is open. `sites-quarter` failed in three runs on a calm host, in which 
 [The bottlenecks](../new-calls-between-sites.md#at-a-quarter-of-the-targets-size) have their own entry.
 
     test/open/scenario sites-quarter --seed 152886
+
+`far-sites --seed 730113` breaks the first limit too. At 06e6c0e0, with the lab 42 ms late at most, two of the 1,605 calls in a site's drain had gaps of 425 and 237 ms, and the next longest was 94. Calls had gaps of up to 323 ms before the drain as well, so these may be first audio again. That was not traced.

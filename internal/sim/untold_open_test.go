@@ -25,7 +25,7 @@ func TestTransferorIsBilledUntilItIsToldOnSlowDisks(t *testing.T) {
 		for _, r := range s.world.judge.records {
 			for _, l := range r.Legs {
 				if l.SIPCallID == transferor.SIPCallID && lasted-l.BillableMS > max(1000, l.DoubtMS) {
-					s.broken("BUG: a leg of %d ms was billed %d, with a doubt of %d", lasted, l.BillableMS, l.DoubtMS)
+					t.Errorf("BUG: a leg of %d ms was billed %d, with a doubt of %d", lasted, l.BillableMS, l.DoubtMS)
 				}
 			}
 		}

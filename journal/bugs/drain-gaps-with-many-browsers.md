@@ -4,7 +4,7 @@
 
 **Who found it.** The lab, on a machine that ran nothing else.
 
-**How it shows.** At 848f70c1 the longest gap was 343 ms, and the lab ran 421 ms late at most.
+**How it shows.** At 848f70c1 the longest gap was 343 ms, and the lab ran 421 ms late at most. Three runs before ca0c8924 had 2,601, 423 and 392 ms, and one a wrong bill, with the lab 1.1 to 4.1 s late.
 
 **Cause.** It was not traced, and no fix was tried.
 

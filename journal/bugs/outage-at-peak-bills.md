@@ -1,6 +1,8 @@
 # A few bills are off after an outage at the peak
 
-This bug is open, and has not been traced. The two builds ran `outage-at-peak` alternately on an idle machine, under the same lab. No run was void, and none lost a call.
+**Fixed**, by [dating bills by their messages](../bills-by-arrival.md) and the later fixes of bills. Which of them mended these calls was not traced. At full size the seed 305898 passed at 848f70c1, 630056 at 06e6c0e0, and the fresh seeds 417733, 862051 and 194406 at 93818f49.
+
+The lab found it. Two builds ran `outage-at-peak` alternately on an idle machine, under the same lab. No run was void, and none lost a call.
 
 | Seed | Wrong bills at cdf1cbd | At fcf2955 | Worst silence at cdf1cbd, ms | At fcf2955 |
 |---|---|---|---|---|

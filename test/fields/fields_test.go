@@ -19,7 +19,7 @@ import (
 
 // At a release, set released to its level and run the test with -freeze.
 const (
-	released   = level.Two
+	released   = level.Three
 	frozenFile = "testdata/released.txt"
 )
 

@@ -15,7 +15,9 @@ const (
 	One
 	// Two is that of ca0c8924.
 	Two
+	// Three is that of b9838188.
 	Three
+	Four
 
 	// Highest is the highest that this build knows. A new cluster starts at it.
 	Highest Level = iota - 1

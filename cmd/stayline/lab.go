@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,12 @@ import (
 var labCommand = &cobra.Command{Use: "lab", Short: "Prove a cluster with simulated phones, carriers and faults"}
 
 func init() {
-	labCommand.AddCommand(labRunCommand())
+	labCommand.AddCommand(labRunCommand(), &cobra.Command{
+		Use: "lines", Short: "Delay the frames between a run's sites", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return network.ServeLines(cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	})
 	root.AddCommand(labCommand)
 }
 
@@ -40,6 +46,7 @@ func labRunCommand() *cobra.Command {
 	seed := flags.Uint64("seed", 0, "a seed in place of the scenario's")
 	randomFaults := flags.Uint16("random-faults", 0, "run this many random faults in a row, in place of the scenario's faults and run_s")
 	audioSample := flags.Float64("audio-sample", 1, "for a small machine: the share of calls with audio, beside the first server's; such a run is never a pass")
+	nodeCores := flags.Int("node-cores", 0, "keep the nodes on this many cores, and the rest of the lab on the others (default: all share all)")
 	routed := flags.String("bgp", "", "move the addresses by BGP, with this router: bird or frr")
 	isolated := flags.String("isolated", "", "the folder of a run that is already in its namespaces")
 	_ = flags.MarkHidden("isolated")
@@ -62,8 +69,12 @@ func labRunCommand() *cobra.Command {
 		if *audioSample < 0 || *audioSample > 1 {
 			return badInput(errors.New("--audio-sample is a share from 0 to 1"))
 		}
+		if *nodeCores < 0 || *nodeCores >= runtime.NumCPU() {
+			return badInput(fmt.Errorf("--node-cores must leave the lab one of the %d cores", runtime.NumCPU()))
+		}
 		options := harness.Options{
-			Scenario: s, Dir: *isolated, AudioSample: *audioSample, Watcher: harness.Printer{Out: cmd.ErrOrStderr(), Every: 5 * time.Second},
+			Scenario: s, Dir: *isolated, AudioSample: *audioSample, NodeCores: *nodeCores,
+			Watcher: harness.Printer{Out: cmd.ErrOrStderr(), Every: 5 * time.Second},
 		}
 		if options.Self, err = os.Executable(); err != nil {
 			return err

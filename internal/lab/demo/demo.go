@@ -40,7 +40,7 @@ func Run(ctx context.Context, self, dir string, lease time.Duration, progress io
 	loopback := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, byte(128 + 2*rand.IntN(63))}), 15)
 	telling := &narrator{out: progress, scenario: s, closePage: func() {}}
 	defer func() { telling.closePage() }()
-	return harness.Run(ctx, harness.Options{Scenario: s, Dir: dir, Binary: self, Self: self, Loopback: loopback, AudioSample: 1, Watcher: telling})
+	return harness.Run(ctx, harness.Options{Scenario: s, Dir: dir, Binary: self, Self: self, Loopback: loopback, AudioSample: 1, AtOnce: true, Watcher: telling})
 }
 
 type narrator struct {

@@ -24,6 +24,7 @@ func (h *harness) buildNetwork(ctx context.Context) (err error) {
 	config := network.Config{Sites: h.sites(), AddressMove: s.Network.AddressMove.Duration(), Firewall: s.Network.Firewall}
 	config.SiteLoss, config.SiteJitter, config.TiebreakerRTT = s.Network.ClusterLoss, s.Network.ClusterJitter.Duration(), s.Network.TiebreakerRTT.Duration()
 	config.Routed, config.IPv6 = s.Network.Routed, s.IPv6Share > 0
+	config.Lines = func(ctx context.Context) *exec.Cmd { return exec.CommandContext(ctx, h.Self, "lab", "lines") }
 	if s.Network.Sites > 1 {
 		config.SiteRTT = s.Network.ClusterRTT.Duration()
 	}
@@ -55,8 +56,10 @@ func (h *harness) startCluster(ctx context.Context) error {
 	}
 	h.mountSlowDisks()
 	h.mountLoopDisks()
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	starting, started := context.WithTimeout(ctx, startTimeout)
+	defer started()
 	for _, n := range h.nodes {
 		h.mu.Lock()
 		err := h.start(n)
@@ -72,12 +75,15 @@ func (h *harness) startCluster(ctx context.Context) error {
 			}
 		}(n.process.exited)
 	}
-	if err := h.cluster.WaitReady(ctx); err != nil {
+	if err := h.cluster.WaitReady(starting); err != nil {
 		h.record(func(o *judge.Observed) { err = fmt.Errorf("the cluster did not start: %w %v", err, o.Problems) })
 		return err
 	}
 	if err := h.provision(ctx); err != nil {
 		return err
+	}
+	if !h.AtOnce {
+		h.awaitSteady(ctx)
 	}
 	return h.noteGates(ctx)
 }
@@ -87,9 +93,13 @@ func (h *harness) provision(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	began := time.Now()
 	if output, err := exec.CommandContext(ctx, h.Binary, "apply", path, "--dir", h.cluster.Dir).CombinedOutput(); err != nil {
 		return fmt.Errorf("provision the cluster: %w: %s", err, output)
 	}
+	h.record(func(o *judge.Observed) { o.Beginning.Provisioning = time.Since(began) })
 	return nil
 }
 

@@ -35,7 +35,11 @@ type Options struct {
 	Loopback netip.Prefix
 	// AudioSample, if below 1, is the share of calls with audio among those that have no end on the first server.
 	AudioSample float64
-	Watcher     Watcher
+	// NodeCores, if not 0, is how many of the process's cores the nodes get. The rest of the lab gets the others.
+	NodeCores int
+	// AtOnce begins the warm-up without waiting until the servers are steady.
+	AtOnce  bool
+	Watcher Watcher
 }
 
 // Watcher is told how a run goes. Its methods are called from several goroutines.
@@ -50,6 +54,7 @@ type Watcher interface {
 
 type harness struct {
 	Options
+	cores       cores
 	population  *scenario.Population
 	network     *network.Network // Nil on loopback.
 	cluster     *localcluster.Cluster
@@ -73,7 +78,11 @@ type harness struct {
 // Run returns the judge's report. An error means that there was no run to judge.
 func Run(ctx context.Context, options Options) (*judge.Report, error) {
 	began, s := time.Now(), options.Scenario
-	h := &harness{Options: options, population: scenario.Populate(s), faults: map[string]*fault{}, disksCopied: make(chan struct{})}
+	cores, err := divideCores(options.NodeCores)
+	if err != nil {
+		return nil, err
+	}
+	h := &harness{Options: options, cores: cores, population: scenario.Populate(s), faults: map[string]*fault{}, disksCopied: make(chan struct{})}
 	if !h.Loopback.IsValid() {
 		err := h.buildNetwork(ctx)
 		if err == nil {
@@ -146,6 +155,7 @@ func (h *harness) play(ctx context.Context) (err error) {
 	}
 	playing, over := context.WithCancel(ctx)
 	h.background.Go(func() { h.showProgress(playing) })
+	h.background.Go(func() { h.watchMachine(playing) })
 	h.background.Go(func() { h.copyDisks(playing) })
 	h.scheduleFaults(ctx, playing)
 	err = h.shares.group.Wait()

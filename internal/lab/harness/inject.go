@@ -42,7 +42,7 @@ func (h *harness) inject(plan scenario.Fault, nodes []*node) (injection, error) 
 		heal, err := h.cut(plan, nodes)
 		return injection{undo: heal}, err
 	case scenario.BusyPrograms:
-		return starve(nodes, plan.Programs)
+		return starve(nodes, plan.Programs, h.cores.nodes)
 	case scenario.AddressRemoval:
 		return h.meddle(nodes, removeAddresses)
 	case scenario.FirewallFlush:

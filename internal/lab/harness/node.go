@@ -85,12 +85,13 @@ func (h *harness) start(n *node) error {
 			return err
 		}
 	}
-	cmd.Env = withCores(nodeCores(h.Scenario))
-	if h.network == nil {
-		err = cmd.Start()
-	} else {
-		err = h.network.Start(n.host, cmd)
-	}
+	cmd.Env = h.cores.nodeEnvironment(h.Scenario)
+	err = h.cores.startNode(func() error {
+		if h.network == nil {
+			return cmd.Start()
+		}
+		return h.network.Start(n.host, cmd)
+	})
 	if err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ func (h *harness) startShares(ctx context.Context, start time.Time, rings []*os.
 	for share := range count {
 		cmd := exec.CommandContext(ctx, h.Self, "lab", "share", scenarioFile, "--layout", layoutFile,
 			"--share", strconv.Itoa(share), "--start", start.Format(time.RFC3339Nano), "--log", "-", "--orders")
-		cmd.Env = withCores(shareCores)
+		cmd.Env = withCores(shareCores, &h.cores.lab)
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 		if rings != nil {
 			cmd.ExtraFiles = rings[share : share+1]

@@ -5,16 +5,11 @@ import (
 	"os/exec"
 	"syscall"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 // starve confines each node to one core, and starts busy programs there.
-func starve(nodes []*node, programs int) (injection, error) {
-	var usual unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &usual); err != nil {
-		return injection{}, err
-	}
+func starve(nodes []*node, programs int, usual unix.CPUSet) (injection, error) {
 	var busy []*exec.Cmd
 	undo := func() error {
 		for _, cmd := range busy {
@@ -28,13 +23,7 @@ func starve(nodes []*node, programs int) (injection, error) {
 	}
 	free := usual
 	for _, n := range nodes {
-		var core unix.CPUSet
-		for i := 0; core.Count() == 0 && free.Count() > 0; i++ {
-			if free.IsSet(i) {
-				core.Set(i)
-				free.Clear(i)
-			}
-		}
+		core := takeCores(&free, 1)
 		if free.Count() == 0 {
 			return injection{}, errors.Join(errors.New("busy programs need a core for each victim, and one more"), undo())
 		}
@@ -59,16 +48,10 @@ func starve(nodes []*node, programs int) (injection, error) {
 	return injection{undo: undo}, nil
 }
 
-// confine moves every thread of the process and its children. One that ends meanwhile needs no moving.
+// confine moves the process and its children.
 func (p *process) confine(cores *unix.CPUSet) {
-	ids := []int{p.cmd.Process.Pid}
+	confine(p.cmd.Process.Pid, cores)
 	for _, child := range p.children() {
-		ids = append(ids, child.Pid)
-	}
-	for _, id := range ids {
-		threads, _ := procfs.AllThreads(id)
-		for _, thread := range threads {
-			_ = unix.SchedSetaffinity(thread.PID, cores)
-		}
+		confine(child.Pid, cores)
 	}
 }

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +73,7 @@ func (j *judge) judgeLab() {
 		lab.Sent, lab.Received, lab.Drops = lab.Sent+s.last.Sent, lab.Received+s.last.Received, lab.Drops+s.last.Drops
 		lab.Registered, lab.Talking, lab.Skipped = lab.Registered+s.registered, lab.Talking+s.talking, lab.Skipped+s.last.Skipped
 	}
+	j.judgeMachine()
 	if j.signalLate > signalLateLimit {
 		j.void("the lab's signalling ran %.0f ms late, and may run %v", lab.SignalLate, signalLateLimit)
 	}
@@ -83,5 +85,19 @@ func (j *judge) judgeLab() {
 	}
 	if float64(lab.Talking) < leastLoad*float64(j.scenario.ConcurrentCalls) {
 		j.void("the warm-up reached %d of %d calls", lab.Talking, j.scenario.ConcurrentCalls)
+	}
+}
+
+// judgeMachine excuses nothing: a late line or host only adds to what the cluster must bear.
+func (j *judge) judgeMachine() {
+	lab, machine, beginning := &j.lab, j.observed.Machine, j.observed.Beginning
+	lab.LineLate, lab.HostLate, lab.Withheld = millis(machine.LineLate), millis(machine.HostLate), millis(machine.Withheld)
+	lab.NodesBusy, lab.LabBusy = math.Round(machine.NodesBusy*100)/100, math.Round(machine.LabBusy*100)/100
+	lab.Provisioning, lab.Lease = millis(beginning.Provisioning), millis(beginning.Lease)
+	if machine.LineLate > signalLateLimit {
+		j.void("the lines between sites ran %.0f ms late, and may run %v", lab.LineLate, signalLateLimit)
+	}
+	if beginning.Unsteady != "" {
+		j.void("the run began before all servers were steady: %s", beginning.Unsteady)
 	}
 }

@@ -35,10 +35,31 @@ type Observed struct {
 	Takeovers      []cluster.Takeover `json:"takeovers"`
 	DoubleBindings []Bindings         `json:"double_bindings"` // Of the phones that have more than flows.
 
+	Beginning Beginning `json:"beginning,omitzero"`
+	Machine   Machine   `json:"machine,omitzero"`
+
 	Usage    []Usage  `json:"usage"`
 	NotRun   []string `json:"not_run"`
 	Problems []string `json:"problems"` // Each fails the run, such as a node that exited by itself.
 	Notes    []string `json:"notes"`
+}
+
+// Beginning is how the cluster was before the warm-up.
+type Beginning struct {
+	Provisioning time.Duration `json:"provisioning"`       // The time that applying the directory took.
+	Lease        time.Duration `json:"lease"`              // The longest of any server.
+	Unsteady     string        `json:"unsteady,omitempty"` // Why the lab would have waited longer.
+}
+
+// Machine is how the lab's machine fared after the warm-up.
+type Machine struct {
+	LineLate time.Duration `json:"line_late"` // Of the lines between sites, at worst.
+	// HostLate is the longest that a virtual machine's host withheld one core, and Withheld the sum over all cores.
+	HostLate time.Duration `json:"host_late"`
+	Withheld time.Duration `json:"withheld"`
+	// The shares of the time in which the nodes' cores, and the lab's, were not idle.
+	NodesBusy float64 `json:"nodes_busy"`
+	LabBusy   float64 `json:"lab_busy"`
 }
 
 // Message is one that a mailbox has.

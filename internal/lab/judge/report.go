@@ -84,6 +84,9 @@ type FaultReport struct {
 	NewCallsAfter float64 `json:"new_calls_after_ms"`
 	// Silence is over the ends of the calls hit: "all", "carrier", and phones by transport, with "_nat" or without.
 	Silence map[string]Spread `json:"silence_ms"`
+	// FirstAudio and Established are the worst of those silences before an end's first packet, and after it.
+	FirstAudio  float64 `json:"first_audio_ms"`
+	Established float64 `json:"established_ms"`
 	// Phases gives the time from the fault until the last survivor had finished each phase of the takeover.
 	Phases map[string]float64 `json:"phases_ms"`
 }
@@ -113,15 +116,22 @@ type Traffic struct {
 
 // Lab is how the lab itself fared.
 type Lab struct {
-	Shares     int     `json:"shares"`
-	Registered int     `json:"registered_after_warmup"`
-	Talking    int     `json:"calls_after_warmup"`
-	Skipped    int     `json:"arrivals_skipped"`
-	AudioLate  float64 `json:"audio_late_ms"`
-	SignalLate float64 `json:"signal_late_ms"`
-	Sent       uint64  `json:"packets_sent"`
-	Received   uint64  `json:"packets_received"`
-	Drops      uint64  `json:"packets_dropped"`
+	Shares       int     `json:"shares"`
+	Registered   int     `json:"registered_after_warmup"`
+	Talking      int     `json:"calls_after_warmup"`
+	Skipped      int     `json:"arrivals_skipped"`
+	AudioLate    float64 `json:"audio_late_ms"`
+	SignalLate   float64 `json:"signal_late_ms"`
+	LineLate     float64 `json:"line_late_ms"`
+	HostLate     float64 `json:"host_late_ms"`
+	Withheld     float64 `json:"host_withheld_ms"`
+	NodesBusy    float64 `json:"nodes_cores_busy"`
+	LabBusy      float64 `json:"lab_cores_busy"`
+	Provisioning float64 `json:"provisioning_ms"`
+	Lease        float64 `json:"lease_before_warmup_ms"`
+	Sent         uint64  `json:"packets_sent"`
+	Received     uint64  `json:"packets_received"`
+	Drops        uint64  `json:"packets_dropped"`
 }
 
 // Spread summarizes times.

@@ -63,10 +63,13 @@ func (j *judge) judgeGap(c *call, e *end, gap *trace.Gap) (worst time.Duration) 
 		limited := min(heard, j.longestLimited(from, to))
 		raise := func(figure scenario.Figure) {
 			if j.amongWorst(figure, limited) { // A busy run has millions of gaps.
-				j.worst(figure, limited, "%v, %v: from %v, %d packets lost, open %t", c, e, from, gap.Lost, gap.Open)
+				j.worst(figure, limited, "%v, %v: from %v, %d packets lost, open %t, first audio %t", c, e, from, gap.Lost, gap.Open, gap.First)
 			}
 		}
 		raise(scenario.SilenceMax)
+		if gap.First && from >= j.runStart {
+			raise(scenario.FirstAudio)
+		}
 		if cause == nil {
 			if from >= j.runStart {
 				raise(scenario.BystanderGap)
@@ -74,6 +77,11 @@ func (j *judge) judgeGap(c *call, e *end, gap *trace.Gap) (worst time.Duration) 
 			return
 		}
 		cause.silences[e] = max(cause.silences[e], heard)
+		if gap.First {
+			cause.report.FirstAudio = max(cause.report.FirstAudio, millis(heard))
+		} else {
+			cause.report.Established = max(cause.report.Established, millis(heard))
+		}
 		if cause.planned() {
 			raise(scenario.DrainGapUnder)
 		}

@@ -27,6 +27,9 @@ func (r *Report) Summary() string {
 		silence := f.Silence["all"]
 		line("%s %s %v at %.1f s: %d calls hit (%d owned), %d re-INVITEs, %d ends left alone, %d of %d phones rang; silence p50 %.0f, p99 %.0f, worst %.0f ms",
 			f.ID, f.Kind, f.Nodes, f.At, f.CallsHit, f.CallsOwned, f.Reinvites, f.EndsLeftAlone, f.PhonesRang, f.PhonesCalled, silence.P50, silence.P99, silence.Worst)
+		if f.FirstAudio > f.Established {
+			line("    that was a call's first audio; the worst in an established call was %.0f ms", f.Established)
+		}
 		if f.NewCallsAfter > 0 || f.Reconnections > 0 {
 			line("    new calls were refused or slow until %.0f ms; %d reconnections", f.NewCallsAfter, f.Reconnections)
 		}
@@ -66,6 +69,12 @@ func (r *Report) Summary() string {
 	if r.Lab.Shares > 0 {
 		line("%d calls, %d records; the lab ran %.0f ms late at most and dropped %d of %d packets",
 			r.Traffic.Calls, r.Traffic.Records, max(r.Lab.AudioLate, r.Lab.SignalLate), r.Lab.Drops, r.Lab.Sent)
+	}
+	if lab := r.Lab; lab.NodesBusy > 0 {
+		line("the nodes' cores were %.0f%% busy and the lab's %.0f%%; the lines between sites ran %.0f ms late; the host withheld %.1f s, and %.0f ms at once",
+			100*lab.NodesBusy, 100*lab.LabBusy, lab.LineLate, lab.Withheld/1e3, lab.HostLate)
+		line("the directory took %.1f s to apply; the longest lease before the warm-up was %.0f ms; first audio took %.0f ms at worst",
+			lab.Provisioning/1e3, lab.Lease, max(r.Unlimited[scenario.FirstAudio], r.Goal[scenario.FirstAudio].Measured))
 	}
 	for _, list := range []struct {
 		label   string

@@ -33,6 +33,8 @@ type Config struct {
 	Routed        bool          // The gateway follows no announcement from outside the site of its address.
 	Firewall      bool          // Each host has a stateful one.
 	IPv6          bool          // Beside IPv4. AddressMove and Routed do not apply to it.
+	// Lines returns a command that calls ServeLines, and ends with the context. Sites that are apart need it.
+	Lines func(context.Context) *exec.Cmd `json:"-"`
 }
 
 // TiebreakerSite is the place of a member that is alone.
@@ -47,6 +49,7 @@ type Network struct {
 	bridge     netlink.Link
 	namespaces []*Namespace
 	filter     *filter
+	wan        *wan // Nil unless sites are apart.
 	stop       context.CancelFunc
 	running    sync.WaitGroup
 }

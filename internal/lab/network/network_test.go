@@ -1,9 +1,15 @@
 package network_test
 
 import (
+	"context"
+	"log"
 	"net"
 	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +20,16 @@ import (
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/network"
 )
+
+const linesArgument = "lines"
+
+func TestMain(m *testing.M) {
+	if !slices.Equal(os.Args[1:], []string{linesArgument}) {
+		m.Run()
+	} else if err := network.ServeLines(os.Stdin, os.Stdout); err != nil {
+		log.Fatal(err)
+	}
+}
 
 // floating is on every host's link.
 var floating = network.Host(0).ServiceAddress(0)
@@ -28,6 +44,7 @@ type lan struct {
 
 func newLAN(t *testing.T, config network.Config) *lan {
 	config.Sites = []int{0, 0, 1}
+	config.Lines = func(ctx context.Context) *exec.Cmd { return exec.CommandContext(ctx, os.Args[0], linesArgument) }
 	n, err := network.New(t.Context(), config)
 	if err != nil {
 		nettest.Lacks(t, "no lab network on this machine: %v", err)
@@ -161,6 +178,31 @@ func TestSitesAreApart(t *testing.T) {
 	start := time.Now()
 	if came := l.arrive(l.hosts[0], l.hosts[2], 1) + l.arrive(l.hosts[2], l.hosts[0], 1); came != 2 || time.Since(start) < 100*time.Millisecond {
 		t.Errorf("%d of 2 packets made the round trip in %v", came, time.Since(start))
+	}
+}
+
+func TestLinesReportThatTheyWereStopped(t *testing.T) {
+	if !nettest.Rerun(t, network.Isolate) {
+		return
+	}
+	var lines *exec.Cmd
+	n, err := network.New(t.Context(), network.Config{Sites: []int{0, 1}, SiteRTT: time.Millisecond, Lines: func(ctx context.Context) *exec.Cmd {
+		lines = exec.CommandContext(ctx, os.Args[0], linesArgument)
+		return lines
+	}})
+	if err != nil {
+		nettest.Lacks(t, "no lab network on this machine: %v", err)
+	}
+	defer n.Close()
+	const stop = 100 * time.Millisecond
+	for report, deadline := (network.LineReport{}), time.Now().Add(time.Minute); report.Late < stop/2; {
+		nettest.Must(t, lines.Process.Signal(syscall.SIGSTOP))
+		time.Sleep(stop)
+		nettest.Must(t, lines.Process.Signal(syscall.SIGCONT))
+		time.Sleep(stop)
+		if report, err = n.Lines(); err != nil || time.Now().After(deadline) {
+			t.Fatalf("the lines report %+v, %v", report, err)
+		}
 	}
 }
 

@@ -2,52 +2,25 @@ package network
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"math/rand/v2"
-	"net"
+	"fmt"
 	"os"
-	"slices"
+	"syscall"
 	"time"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
-
-	"stayline/internal/base/priority"
 )
 
-const (
-	// wanStep is how often frames between sites are taken in and let out.
-	wanStep = 500 * time.Microsecond
-	// wanBurst bounds the frames that one host gets in a step, so that a flood holds no other up.
-	wanBurst = 4096
-)
-
-// wan takes the frames for some hosts' far MAC addresses out of the bridge, and puts them back half a round trip later with
-// the real ones. It stands in for netem, which many kernels lack.
+// wan is the process that runs the lines between sites, as ServeLines. In the lab's own process, the collector would stop them.
 type wan struct {
-	Config
-
-	inlets []*inlet
+	orders  *json.Encoder
+	answers *json.Decoder
 }
 
-// inlet is the way to one host from the other sites.
-type inlet struct {
-	host Host
-	mac  net.HardwareAddr
-	tap  *os.File
-	fd   int
-	// Each line keeps its frames in order.
-	betweenSites, withTiebreaker []heldFrame
-}
-
-type heldFrame struct {
-	data []byte
-	due  time.Time
-}
-
-// addWAN runs the lines on threads that go ahead of the nodes, since a real line does not slow down with a busy server.
+// addWAN gives each host a tap, to which the bridge takes the frames for its far MAC address.
 func (n *Network) addWAN(ctx context.Context) error {
-	threads := make([]wan, min(len(n.config.Sites), (priority.Cores+1)/2))
+	cmd := n.config.Lines(ctx)
 	for host := range Host(len(n.config.Sites)) {
 		tap := &netlink.Tuntap{
 			LinkAttrs: netlink.LinkAttrs{Name: host.tap(), MasterIndex: n.bridge.Attrs().Index, TxQLen: -1},
@@ -56,65 +29,44 @@ func (n *Network) addWAN(ctx context.Context) error {
 		if err := netlink.LinkAdd(tap); err != nil {
 			return err
 		}
-		in := &inlet{host: host, mac: host.farMAC(), tap: tap.Fds[0], fd: int(tap.Fds[0].Fd())}
-		w := &threads[int(host)%len(threads)]
-		w.Config, w.inlets = n.config, append(w.inlets, in)
-		if err := errors.Join(unix.SetNonblock(in.fd, true), netlink.LinkSetTxQLen(tap, 20_000), n.steer(in.mac, host.tap())); err != nil {
+		defer tap.Fds[0].Close()
+		cmd.ExtraFiles = append(cmd.ExtraFiles, tap.Fds[0])
+		if err := errors.Join(netlink.LinkSetTxQLen(tap, 20_000), n.steer(host.farMAC(), host.tap())); err != nil {
 			return err
 		}
 	}
-	for _, w := range threads {
-		n.running.Go(func() { w.run(ctx) })
+	// In a group of its own, it does not get the terminal's interrupt before the lab does.
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	orders, inErr := cmd.StdinPipe()
+	answers, outErr := cmd.StdoutPipe()
+	if err := errors.Join(inErr, outErr); err != nil {
+		return err
 	}
-	return nil
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	n.running.Go(func() { _ = cmd.Wait() }) // An early end shows in the next answer.
+	n.wan = &wan{json.NewEncoder(orders), json.NewDecoder(answers)}
+	if err := n.wan.orders.Encode(n.config); err != nil {
+		return err
+	}
+	_, err := n.Lines()
+	return err
 }
 
-func (w *wan) run(ctx context.Context) {
-	defer priority.AddProcessors(1)()
-	priority.Raise()
-	var taps []unix.PollFd
-	for _, in := range w.inlets {
-		defer in.tap.Close()
-		taps = append(taps, unix.PollFd{Fd: int32(in.fd), Events: unix.POLLIN})
-	}
-	for buffer := make([]byte, 2048); ctx.Err() == nil; priority.Wait([]unix.PollFd{{Fd: -1}}, wanStep) {
-		priority.Wait(taps, 0)
-		now := time.Now()
-		for i, in := range w.inlets {
-			if taps[i].Revents != 0 {
-				w.take(in, buffer, now.Add(-wanStep)) // On average a frame waits half a step at each end.
-			}
-			in.betweenSites, in.withTiebreaker = in.release(in.betweenSites, now), in.release(in.withTiebreaker, now)
-		}
-	}
+// LineReport is how the lines between sites have fared since the report before.
+type LineReport struct {
+	Late time.Duration // The most by which they were behind their schedule.
+	CPU  time.Duration
 }
 
-func (w *wan) take(in *inlet, buffer []byte, sent time.Time) {
-	tiebreaker := Host(slices.Index(w.Sites, TiebreakerSite))
-	for range wanBurst {
-		size, err := unix.Read(in.fd, buffer)
-		if err != nil {
-			return
-		}
-		switch frame, late := slices.Clone(buffer[:size]), sent.Add(rand.N(w.SiteJitter+1)); {
-		case !slices.Equal(buffer[:len(in.mac)], in.mac): // The bridge floods broadcasts to every port.
-		case rand.Float64() < w.SiteLoss:
-		case in.host == tiebreaker || senderOf(frame) == tiebreaker:
-			in.withTiebreaker = append(in.withTiebreaker, heldFrame{frame, late.Add(w.TiebreakerRTT / 2)})
-		default:
-			in.betweenSites = append(in.betweenSites, heldFrame{frame, late.Add(w.SiteRTT / 2)})
-		}
+// Lines is for one goroutine. Its report is empty if no sites are apart.
+func (n *Network) Lines() (report LineReport, err error) {
+	if n.wan == nil {
+		return report, nil
 	}
-}
-
-// release delivers the frames that are due, and returns the rest.
-func (in *inlet) release(line []heldFrame, now time.Time) []heldFrame {
-	for ; len(line) > 0 && !line[0].due.After(now); line = line[1:] {
-		line[0].data[farByte] = 0
-		_, _ = unix.Write(in.fd, line[0].data) // A frame that the bridge refuses is lost, as on a wire.
+	if err := errors.Join(n.wan.orders.Encode(struct{}{}), n.wan.answers.Decode(&report)); err != nil {
+		return report, fmt.Errorf("the process of the lines between sites has ended: %w", err)
 	}
-	return line
+	return report, nil
 }
-
-// senderOf reads the last byte of a frame's source address.
-func senderOf(frame []byte) Host { return Host(frame[11]) - 1 }

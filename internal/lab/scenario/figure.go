@@ -43,6 +43,7 @@ const (
 	SilenceP99   Figure = "silence_p99_ms"
 	SilenceWorst Figure = "silence_worst_ms"
 	BystanderGap Figure = "bystander_gap_ms"
+	FirstAudio   Figure = "first_audio_ms"
 	SetupP50     Figure = "setup_p50_ms"
 	SetupP99     Figure = "setup_p99_ms"
 	OfferP99     Figure = "offer_p99_ms"
@@ -76,4 +77,4 @@ func (s *Scenario) Limit(figure Figure) (limit float64, limited bool) {
 var zeroUnlessLimited = []Figure{LostPlaces, DoubleOffers, WrongReports, WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers, WrongDigits, WrongRecordings, LostMessages, OverheardAudio}
 
 // GoalFigures are only reported.
-var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP50, SetupP99, OfferP99, RefusedShare, RecordError}
+var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, FirstAudio, SetupP50, SetupP99, OfferP99, RefusedShare, RecordError}

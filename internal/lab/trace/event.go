@@ -229,6 +229,8 @@ type Gap struct {
 	Lost    uint32        `json:"lost"`
 	// Open says that no audio ended the gap: a hang-up, hold or transfer did.
 	Open bool `json:"open,omitempty"`
+	// First says that the end had accepted no audio before it.
+	First bool `json:"first,omitempty"`
 }
 
 // Source is logged when an end accepts audio from another address than that of the packet before.

@@ -83,7 +83,7 @@ func (s *Stream) StopListening() {
 	missed := e.source.counter.Load() - e.counter
 	// The newest packet may still be on its way.
 	if silence := time.Duration(missed) * PacketTime; silence > s.engine.threshold+PacketTime {
-		s.logGap(trace.Gap{To: trace.At(time.Now()), Silence: silence, Lost: missed, Open: true})
+		s.logGap(trace.Gap{To: trace.At(time.Now()), Silence: silence, Lost: missed, Open: true, First: s.counts.Accepted+s.counts.Music == 0})
 	}
 	e.source = nil
 }
@@ -191,7 +191,7 @@ func (s *Stream) measure(stamp stamp, at trace.Time) {
 			// The far end has paused since the last packet that was lost, and no fault in that pause has cost anything.
 			to = min(at, max(end.sent.Add(PacketTime+transit), e.at.Add(silence)))
 		}
-		s.logGap(trace.Gap{To: to, Silence: silence, Lost: steps - 1})
+		s.logGap(trace.Gap{To: to, Silence: silence, Lost: steps - 1, First: s.counts.Accepted+s.counts.Music == 1})
 	}
 	e.counter, e.at, e.transit = stamp.counter, at, transit
 }

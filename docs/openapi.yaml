@@ -433,6 +433,19 @@ components:
           type: string
         read_only:
           type: boolean
+        scopes:
+          description: The only parts of the API that it reaches. Without write it is read-only.
+          items:
+            enum:
+              - metrics
+              - wallboard
+              - listen
+              - read
+              - write
+            type: string
+          type:
+            - array
+            - "null"
         tenant:
           description: The only tenant that it can see.
           type: string
@@ -585,6 +598,19 @@ components:
           type: string
         read_only:
           type: boolean
+        scopes:
+          description: The only parts of the API that it reaches. Without write it is read-only.
+          items:
+            enum:
+              - metrics
+              - wallboard
+              - listen
+              - read
+              - write
+            type: string
+          type:
+            - array
+            - "null"
         tenant:
           description: The only tenant that it can see.
           type: string
@@ -2942,7 +2968,7 @@ paths:
       summary: Check that the process answers
   /metrics:
     get:
-      description: Not for a tenant's token.
+      description: Not for a tenant's token. Needs the scope metrics or read.
       operationId: get-metrics
       responses:
         "200":
@@ -2976,7 +3002,7 @@ paths:
       summary: Check that the node reaches the store, votes if it is a member, and takes calls if it is a server
   /v1/agents:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope wallboard or read.
       operationId: get-v1-agents
       parameters:
         - description: The previous page's next.
@@ -3958,7 +3984,7 @@ paths:
       summary: List menus
   /v1/messages:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope listen or read.
       operationId: get-v1-messages
       parameters:
         - description: The previous page's next.
@@ -4040,7 +4066,7 @@ paths:
         - token: []
       summary: Delete a message
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope listen or read.
       operationId: get-v1-messages-by-id
       parameters:
         - in: path
@@ -4097,7 +4123,7 @@ paths:
       summary: Mark a message as heard or as new
   /v1/messages/{id}/audio:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope listen.
       operationId: list-v1-messages-by-id-audio
       parameters:
         - in: path
@@ -4501,7 +4527,7 @@ paths:
       summary: List recent times in which a server could not work and was not replaced
   /v1/page/nodes:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope wallboard or read.
       operationId: get-v1-page-nodes
       responses:
         "200":
@@ -4621,7 +4647,7 @@ paths:
       summary: List phones
   /v1/queue-reports:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope wallboard or read.
       operationId: get-v1-queue-reports
       parameters:
         - description: The previous page's next.
@@ -4720,7 +4746,7 @@ paths:
       summary: List queues
   /v1/recordings:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope listen or read.
       operationId: get-v1-recordings
       parameters:
         - description: The previous page's next.
@@ -4808,7 +4834,7 @@ paths:
         - token: []
       summary: Delete a recording
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope listen or read.
       operationId: get-v1-recordings-by-id
       parameters:
         - in: path
@@ -4834,7 +4860,7 @@ paths:
       summary: Get a recording
   /v1/recordings/{id}/audio:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope listen.
       operationId: get-v1-recordings-by-id-audio
       parameters:
         - in: path
@@ -5750,7 +5776,7 @@ paths:
       summary: Get a profile of the answering node, for `go tool pprof`
   /v1/service:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope wallboard or read.
       operationId: get-v1-service
       responses:
         "200":
@@ -6045,7 +6071,7 @@ paths:
       summary: Add or replace one tenant
   /v1/tenants/{tenant}/agents/{name}:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope wallboard or read.
       operationId: get-v1-tenants-by-tenant-agents-by-name
       parameters:
         - in: path
@@ -7340,7 +7366,7 @@ paths:
       summary: List the callers who wait in a queue, in order
   /v1/tenants/{tenant}/queues/{name}/report:
     get:
-      description: A tenant's token sees only that tenant.
+      description: A tenant's token sees only that tenant. Needs the scope wallboard or read.
       operationId: get-v1-tenants-by-tenant-queues-by-name-report
       parameters:
         - in: path
@@ -7745,7 +7771,7 @@ paths:
       summary: Get a tenant's music, prompt or menu's greeting as a WAV file
   /v1/token:
     get:
-      description: A tenant's token sees only that tenant.
+      description: Any token will do.
       operationId: get-v1-token
       responses:
         "200":

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,20 +16,28 @@ func init() {
 	root.AddCommand(token)
 
 	var grant api.Grant
+	var scopes []string
 	create := clusterCommand(token, &cobra.Command{Use: "create NAME", Short: "Print a new token, which is shown only once", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
+			if cmd.Flags().Changed("scope") && len(scopes) == 0 { // As with a variable that is not set. The token would reach everything.
+				return badInput(errors.New("--scope names no scope"))
+			}
 			grant.Name = args[0]
+			for _, scope := range scopes {
+				grant.Scopes = append(grant.Scopes, api.Scope(scope))
+			}
 			issued, err := client.Issue(cmd.Context(), grant)
 			if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), issued.Token)
 			}
 			return err
 		})
-	create.Flags().BoolVar(&grant.ReadOnly, "read-only", false, "it can change nothing")
+	create.Flags().BoolVar(&grant.ReadOnly, "read-only", false, "it can change nothing, and hears no recording or message")
+	create.Flags().StringSliceVar(&scopes, "scope", nil, fmt.Sprint("it reaches only these `scopes`, of ", api.Scopes))
 	create.Flags().StringVar(&grant.Tenant, "tenant", "", "it can see only this tenant")
 
-	listCommand(token, "list", "List the issued tokens", "/v1/tokens", nil, "NAME READ_ONLY TENANT CREATED", func(g api.Grant) []any {
-		return []any{g.Name, g.ReadOnly, g.Tenant, g.CreatedAt.Format(time.RFC3339)}
+	listCommand(token, "list", "List the issued tokens", "/v1/tokens", nil, "NAME READ_ONLY TENANT CREATED SCOPES", func(g api.Grant) []any {
+		return []any{g.Name, g.ReadOnly, g.Tenant, g.CreatedAt.Format(time.RFC3339), strings.ReplaceAll(strings.Trim(fmt.Sprint(g.Scopes), "[]"), " ", ",")}
 	})
 	clusterCommand(token, &cobra.Command{Use: "revoke NAME", Short: "Make a token useless on every node", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
 	"stayline/internal/store"
@@ -33,12 +34,23 @@ type issueInput struct {
 }
 
 func (s *tokensAPI) issueToken(ctx context.Context, in *issueInput) (issued api.Issued, err error) {
-	grant := in.Body
+	grant, err := in.Body.Checked()
+	if err != nil {
+		return issued, refuse(http.StatusUnprocessableEntity, "%v", err)
+	}
 	if !tokenName.MatchString(grant.Name) || grant.Name == rootName {
 		return issued, refuse(http.StatusUnprocessableEntity, "a token's name is letters, digits, dots and dashes, and is not %q", rootName)
 	}
 	if err := s.provisioning.knownTenant(ctx, grant.Tenant); err != nil {
 		return issued, err
+	}
+	rights := fmt.Sprintf("%q %t", grant.Tenant, grant.ReadOnly)
+	if len(grant.Scopes) > 0 {
+		// A node of a lower level would not see the scopes, and would let the token do more.
+		if err := s.provisioning.upgrade.needs(ctx, level.Four, "a token with scopes"); err != nil {
+			return issued, err
+		}
+		rights += fmt.Sprint(" ", grant.Scopes)
 	}
 	request := in.Key
 	if request == "" {
@@ -46,12 +58,12 @@ func (s *tokensAPI) issueToken(ctx context.Context, in *issueInput) (issued api.
 	}
 	// Only a copy of the request can make the token again from what is stored.
 	tokenWith := func(salt string) api.Token {
-		return api.NewToken(s.tokens.authority, s.Secret.Derive(fmt.Sprintf("issued token %q %q %q %t", salt, request, grant.Tenant, grant.ReadOnly)))
+		return api.NewToken(s.tokens.authority, s.Secret.Derive(fmt.Sprintf("issued token %q %q %s", salt, request, rights)))
 	}
 	grant.CreatedAt = clock.Now().UTC()
 	key, salt := tokenPrefix+grant.Name, rand.Text()
 	// The receipt outlives the token, so that no late copy undoes a revocation.
-	id := provision.RequestID(fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "token %q %q %q %t", grant.Name, request, grant.Tenant, grant.ReadOnly))))
+	id := provision.RequestID(fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "token %q %q %s", grant.Name, request, rights))))
 	result, err := s.provisioning.Provisioning.Once(ctx, id, store.Txn{
 		If: []store.Cond{{Key: key}}, Then: []store.Op{{Key: key, Value: codec.Encode(storedToken{grant, hashToken(tokenWith(salt)), salt})}}, Reads: []store.Query{{Key: key}},
 	})

@@ -82,7 +82,7 @@ func TestAllThatATenantCanWriteHasALimit(t *testing.T) {
 	_, description := newService(Config{}, nil, nil).routes(newRouter(nil, nil))
 	for path, item := range description.Paths {
 		for _, operation := range []*huma.Operation{item.Put, item.Post, item.Patch} {
-			if operation == nil || operation.Description != accessNotes[tenants] || operation.RequestBody == nil || operation.RequestBody.Content["application/json"] == nil {
+			if operation == nil || operation.Description != (route{access: tenants}).accessNote() || operation.RequestBody == nil || operation.RequestBody.Content["application/json"] == nil {
 				continue
 			}
 			schema, example := operation.RequestBody.Content["application/json"].Schema, examples[operation.Method+" "+path]

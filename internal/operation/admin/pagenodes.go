@@ -17,7 +17,7 @@ import (
 // path which takes a token to learn, so a stranger's site cannot reach the API through an operator's browser.
 func pageRoutes(r router, s *selfAPI) {
 	console.Mount(r.mux)
-	handle(r, route{pattern: "GET /v1/page/nodes", summary: "List the addresses that the web page tries when its node fails", access: tenants},
+	handle(r, route{pattern: "GET /v1/page/nodes", summary: "List the addresses that the web page tries when its node fails", access: tenants, also: api.ScopeWallboard},
 		func(context.Context, *none) (api.Page[string], error) {
 			page := api.Page[string]{Items: []string{}}
 			for _, member := range s.View().Members.List { // One of them works for as long as the cluster does.

@@ -25,11 +25,11 @@ type queuesAPI struct {
 
 func queueRoutes(r router, s *queuesAPI) {
 	const one, agent = "/v1/tenants/{tenant}/queues/{name}", "/v1/tenants/{tenant}/agents/{name}"
-	handle(r, route{pattern: "GET /v1/queue-reports", summary: "List queues with their counts of callers and agents", access: tenants}, s.listQueueReports)
-	handle(r, route{pattern: "GET " + one + "/report", summary: "Get one queue's counts of callers and agents", access: tenants}, s.getQueueReport)
+	handle(r, route{pattern: "GET /v1/queue-reports", summary: "List queues with their counts of callers and agents", access: tenants, also: api.ScopeWallboard}, s.listQueueReports)
+	handle(r, route{pattern: "GET " + one + "/report", summary: "Get one queue's counts of callers and agents", access: tenants, also: api.ScopeWallboard}, s.getQueueReport)
 	handle(r, route{pattern: "GET " + one + "/callers", summary: "List the callers who wait in a queue, in order", access: tenants}, s.listQueueCallers)
-	handle(r, route{pattern: "GET /v1/agents", summary: "List agents and what they are doing", access: tenants}, s.listAgents)
-	handle(r, route{pattern: "GET " + agent, summary: "Get one agent", access: tenants}, s.getAgent)
+	handle(r, route{pattern: "GET /v1/agents", summary: "List agents and what they are doing", access: tenants, also: api.ScopeWallboard}, s.listAgents)
+	handle(r, route{pattern: "GET " + agent, summary: "Get one agent", access: tenants, also: api.ScopeWallboard}, s.getAgent)
 	handle(r, route{pattern: "PUT " + agent, summary: "Log an agent in or out, pause it, or end its wrap-up", access: tenants}, s.setAgent)
 }
 

@@ -36,9 +36,9 @@ type recordingsAPI struct {
 func recordingRoutes(r router, all *service) {
 	const one = "/v1/recordings/{id}"
 	s := &recordingsAPI{catalog.Catalog{Notebook: all.voicemail.Notebook, Files: all.voicemail.Files}, all.calls, all.provisioning, all.upgrade}
-	handle(r, route{pattern: "GET /v1/recordings", summary: "List recorded calls, by tenant and from the oldest", access: tenants}, s.list)
-	handle(r, route{pattern: "GET " + one, summary: "Get a recording", access: tenants}, s.get)
-	register(r, route{pattern: "GET " + one + "/audio", summary: "Get a recording's sound as a WAV file, or a range of that", access: tenants, timeout: -1}, s.audio)
+	handle(r, route{pattern: "GET /v1/recordings", summary: "List recorded calls, by tenant and from the oldest", access: tenants, also: api.ScopeListen}, s.list)
+	handle(r, route{pattern: "GET " + one, summary: "Get a recording", access: tenants, also: api.ScopeListen}, s.get)
+	register(r, route{pattern: "GET " + one + "/audio", summary: "Get a recording's sound as a WAV file, or a range of that", access: tenants, private: true, timeout: -1}, s.audio)
 	handle(r, route{pattern: "DELETE " + one, summary: "Delete a recording", access: tenants}, s.delete)
 	handle(r, route{pattern: "POST /v1/calls/{id}/recording/{action}", summary: "Start, stop, pause or resume a live call's recording", access: tenants}, s.order)
 	answersWAV(r, one+"/audio")

@@ -19,33 +19,21 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"golang.org/x/time/rate"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 )
-
-// access says which tokens may call an operation. A read-only token may use GET alone, and nothing secret.
-type access int
-
-const (
-	operators access = iota // Tokens that are not bound to a tenant.
-	tenants                 // Those too; the operation keeps them to their tenant.
-	secret                  // Only tokens that may do everything.
-	anyone                  // No token.
-)
-
-var accessNotes = map[access]string{
-	operators: "Not for a tenant's token.",
-	tenants:   "A tenant's token sees only that tenant.",
-	secret:    "Needs a token that may do everything.",
-	anyone:    "Needs no token.",
-}
 
 // route describes an operation.
 type route struct {
 	pattern string // The method and the path.
 	summary string
 	access  access
+	// also is a narrow scope that reaches the operation, as read does.
+	also api.Scope
+	// private operations give what people said. They need the scope listen, and each request is logged before it is answered.
+	private bool
 	timeout time.Duration // requestTimeout if 0; none if negative.
 	maxBody int64         // 1 MiB if 0.
 	// conditional operations take If-Match and If-None-Match.
@@ -117,7 +105,7 @@ func register[In, Out any](r router, route route, operation func(context.Context
 	method, path, _ := strings.Cut(route.pattern, " ")
 	described := huma.Operation{
 		OperationID: huma.GenerateOperationID(method, path, new(Out)), Method: method, Path: path,
-		Summary: route.summary, Description: accessNotes[route.access],
+		Summary: route.summary, Description: route.accessNote(),
 		MaxBodyBytes: route.maxBody, BodyReadTimeout: cmp.Or(route.timeout, requestTimeout),
 		SkipValidateBody: true, // The directory checks more, and in a fraction of the time and memory.
 		Middlewares:      huma.Middlewares{r.guard(route)},
@@ -163,7 +151,6 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 		if route.access != anyone {
 			grant, err = r.tokens.bearer(call.Context(), call.Header("Authorization"))
 		}
-		writes := call.Method() != http.MethodGet && call.Method() != http.MethodHead
 		switch {
 		case errors.Is(err, errUnknownToken):
 			r.logFailedLogin(call)
@@ -173,11 +160,13 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 			refusal := refusalFor(err)
 			_ = huma.WriteErr(r.api, call, refusal.Status, refusal.Detail)
 			return
-		case grant.ReadOnly && (writes || route.access == secret):
-			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "the token is read-only")
-			return
-		case grant.Tenant != "" && route.access != tenants:
-			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "a tenant's token cannot do this")
+		}
+		err = route.admits(grant.Grant)
+		if route.private {
+			r.logListening(call, grant.Name, err == nil)
+		}
+		if err != nil {
+			_ = huma.WriteErr(r.api, call, http.StatusForbidden, err.Error())
 			return
 		}
 		if err := checkQuery(call); err != nil {
@@ -209,10 +198,17 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 		call.SetHeader("Cache-Control", "no-store")
 		call = huma.WithContext(call, ctx)
 		next(call)
-		if writes || route.access == secret {
+		if route.writes() || route.access == secret {
 			r.log.Info("admin request", "token", grant.Name, "from", call.RemoteAddr(), "method", call.Method(), "path", call.URL().Path, "status", call.Status())
 		}
 	}
+}
+
+// logListening goes to the handler itself, so that no --log-level hides the line.
+func (r router) logListening(call huma.Context, token string, allowed bool) {
+	line := slog.NewRecord(clock.Now(), slog.LevelInfo, "sound requested", 0)
+	line.Add("token", token, "from", call.RemoteAddr(), "path", call.URL().Path, "allowed", allowed)
+	_ = r.log.Handler().Handle(call.Context(), line) // As the logger does.
 }
 
 // failedLogins bounds what strangers can make a node log.

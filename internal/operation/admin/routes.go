@@ -17,13 +17,13 @@ import (
 func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /healthz", summary: "Check that the process answers", access: anyone}, s.self.health)
 	handle(r, route{pattern: "GET /readyz", summary: "Check that the node reaches the store, votes if it is a member, and takes calls if it is a server", access: anyone}, s.self.ready)
-	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format"}, plain(metrics(s.self)))
+	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format", also: api.ScopeMetrics}, plain(metrics(s.self)))
 	handle(r, route{pattern: "GET /v1/openapi.json", summary: "Get this description", access: tenants}, func(context.Context, *none) (any, error) {
 		return r.api.OpenAPI(), nil
 	})
 
 	handle(r, route{pattern: "GET /v1/status", summary: "List the nodes and what they hold"}, s.status.status)
-	handle(r, route{pattern: "GET /v1/service", summary: "Check that the cluster carries calls", access: tenants}, s.status.service)
+	handle(r, route{pattern: "GET /v1/service", summary: "Check that the cluster carries calls", access: tenants, also: api.ScopeWallboard}, s.status.service)
 	handle(r, route{pattern: "POST /v1/nodes/{name}/drain", summary: "Drain a node and get what it still holds; repeat until that is nothing"}, s.drain.drain)
 	handle(r, route{pattern: "POST /v1/drain", summary: "Begin to drain the servers of a site or rack together, and get their names"}, s.drain.drainPlace)
 	handle(r, route{pattern: "POST /v1/upgrade/finish", summary: "Raise the cluster's level once every node is upgraded; there is no way back", access: secret}, s.upgrade.finish)
@@ -69,7 +69,7 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	eventRoutes(r, s)
 	controlRoutes(r, s.calls)
 
-	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: tenants}, func(ctx context.Context, _ *none) (api.Grant, error) {
+	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: bearers}, func(ctx context.Context, _ *none) (api.Grant, error) {
 		return grantOf(ctx), nil
 	})
 	handle(r, route{pattern: "GET /v1/tokens", summary: "List issued tokens"}, s.tokens.listTokens)

@@ -35,9 +35,9 @@ type voicemailAPI struct {
 
 func voicemailRoutes(r router, s *voicemailAPI) {
 	const message, box = "/v1/messages/{id}", "/v1/tenants/{tenant}/mailboxes/{extension}"
-	handle(r, route{pattern: "GET /v1/messages", summary: "List voice messages, by mailbox and from the oldest", access: tenants}, s.listMessages)
-	handle(r, route{pattern: "GET " + message, summary: "Get a voice message", access: tenants}, s.getMessage)
-	register(r, route{pattern: "GET " + message + "/audio", summary: "Get a message's sound as a WAV file", access: tenants, timeout: soundTimeout}, s.messageAudio)
+	handle(r, route{pattern: "GET /v1/messages", summary: "List voice messages, by mailbox and from the oldest", access: tenants, also: api.ScopeListen}, s.listMessages)
+	handle(r, route{pattern: "GET " + message, summary: "Get a voice message", access: tenants, also: api.ScopeListen}, s.getMessage)
+	register(r, route{pattern: "GET " + message + "/audio", summary: "Get a message's sound as a WAV file", access: tenants, private: true, timeout: soundTimeout}, s.messageAudio)
 	handle(r, route{pattern: "PATCH " + message, summary: "Mark a message as heard or as new", access: tenants}, s.markMessage)
 	handle(r, route{pattern: "DELETE " + message, summary: "Delete a message", access: tenants}, s.deleteMessage)
 	handle(r, route{pattern: "GET " + box, summary: "Get a mailbox's counts and its tenant's use of the quota", access: tenants}, s.getMailbox)
@@ -46,7 +46,7 @@ func voicemailRoutes(r router, s *voicemailAPI) {
 	register(r, route{pattern: "GET " + box + "/greeting", summary: "Get a mailbox's greeting as a WAV file", access: tenants, timeout: soundTimeout}, s.getGreeting)
 	register(r, route{pattern: "PUT " + box + "/greeting", summary: "Replace a mailbox's greeting with a WAV file", access: tenants, timeout: soundTimeout, maxBody: maxGreetingBytes}, s.putGreeting)
 	register(r, route{pattern: "DELETE " + box + "/greeting", summary: "Go back to the spoken greeting", access: tenants}, s.inBox(voicemail.Mailboxes.ClearGreeting))
-	handle(r, route{pattern: "GET /v1/notes", summary: "List the tenants' messages, greetings and settings made by phone, for a backup", access: secret, timeout: changeTimeout}, s.exportNotes)
+	handle(r, route{pattern: "GET /v1/notes", summary: "List the tenants' messages, greetings and settings made by phone, for a backup", access: secret, private: true, timeout: changeTimeout}, s.exportNotes)
 	register(r, route{pattern: "POST /v1/notes", summary: "Add those from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.importNotes)
 	answersWAV(r, message+"/audio", box+"/greeting")
 }

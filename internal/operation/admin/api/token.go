@@ -84,6 +84,7 @@ type Grant struct {
 	ReadOnly  bool      `json:"read_only,omitempty" cbor:"2,keyasint,omitempty"`
 	Tenant    string    `json:"tenant,omitempty" cbor:"3,keyasint,omitempty" doc:"The only tenant that it can see."`
 	CreatedAt time.Time `json:"created_at,omitzero" cbor:"4,keyasint" readOnly:"true"`
+	Scopes    []Scope   `json:"scopes,omitempty" cbor:"5,keyasint,omitempty" level:"4" enum:"metrics,wallboard,listen,read,write" doc:"The only parts of the API that it reaches. Without write it is read-only."`
 }
 
 // Issued is a new token, which is shown only once.

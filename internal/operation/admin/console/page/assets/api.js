@@ -1,7 +1,7 @@
 // @ts-check
 
 /**
- * @typedef {{name: string, read_only?: boolean, tenant?: string}} Grant
+ * @typedef {{name: string, read_only?: boolean, tenant?: string, scopes?: string[]}} Grant
  * @typedef {{grant: Grant, act: (action: () => Promise<unknown>) => Promise<void>, refresh: () => Promise<void>}} Session
  */
 
@@ -9,6 +9,13 @@
  * @template T
  * @typedef {{items: T[], next?: string}} Page
  */
+
+/**
+ * Says whether the API lets a token reach a scope.
+ * @param {Grant} grant
+ * @param {string} scope
+ */
+export const has = ({ read_only, scopes = read_only ? ["read"] : ["write", "listen"] }, scope) => scopes.includes(scope) || (scope === "read" && scopes.includes("write"));
 
 export class Refusal extends Error {
   /**

@@ -1,5 +1,5 @@
 // @ts-check
-import { request } from "./api.js";
+import { has, request } from "./api.js";
 
 /**
  * @typedef {import("./cluster.js").ClusterNode} ClusterNode
@@ -17,7 +17,7 @@ export const works = (node) => node.alive && Boolean(node.incarnation) && node.s
  * @param {import("./api.js").Grant} grant
  * @returns {Promise<State>}
  */
-export const readState = (grant) => (grant.tenant ? readService() : readStatus());
+export const readState = (grant) => (grant.tenant || !has(grant, "read") ? readService() : readStatus());
 
 async function readStatus() {
   /** @type {Status} */

@@ -1,12 +1,12 @@
 // @ts-check
-import { isSignedOut, node, reason, request } from "./api.js";
+import { isSignedOut, node, reason, Refusal, request } from "./api.js";
 import { find } from "./dom.js";
 import { readState } from "./health.js";
 import { closeView, refreshView } from "./navigation.js";
 import { findAnotherNode, learnNodes } from "./nodes.js";
 import { showFailure, showOutOfDate, showState, showUpToDate } from "./notices.js";
 import { staysForEdits } from "./unsaved.js";
-import { views } from "./views.js";
+import { views, viewsOf } from "./views.js";
 
 const refreshMS = 1000;
 /** Longer than a node usually takes to find that the store has no majority. */
@@ -86,7 +86,9 @@ async function signIn(token) {
   try {
     if (token) {
       sessionStorage.setItem("token", token);
-      return run(await request("token"));
+      const grant = await request("token");
+      if (viewsOf(grant).length === 0) throw new Refusal(403, "the page needs a token with the scope read, write or wallboard");
+      return run(grant);
     }
   } catch (error) {
     find("#sign-in-error").textContent = `Cannot sign in: ${reason(error)}.`;

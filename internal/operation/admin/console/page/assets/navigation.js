@@ -1,7 +1,7 @@
 // @ts-check
 import { Refusal } from "./api.js";
 import { element, find, link, update } from "./dom.js";
-import { views } from "./views.js";
+import { viewsOf } from "./views.js";
 
 /** @param {string} part */
 function decoded(part) {
@@ -17,8 +17,7 @@ function decoded(part) {
  * @param {import("./api.js").Session} session
  */
 async function openView(session) {
-  const role = session.grant.tenant ? "tenant" : "operator";
-  const offered = views.filter((view) => (view.role ?? role) === role);
+  const offered = viewsOf(session.grant);
   const [path, ...args] = location.hash.slice(2).split("/").map(decoded);
   const chosen = offered.find((view) => view.path === path) ?? offered[0];
   update(find("#tabs"), offered.map((view) => Object.assign(link(view.title, view.path), { ariaCurrent: view === chosen ? "page" : null })));

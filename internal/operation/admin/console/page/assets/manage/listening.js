@@ -1,6 +1,6 @@
 // @ts-check
 // The screens of voice messages and of recorded calls.
-import { request } from "../api.js";
+import { has, request } from "../api.js";
 import { confirmed, dateTime, element } from "../dom.js";
 import { destination } from "./destinations.js";
 import { apiPath, go, heading, make, task } from "./frame.js";
@@ -21,15 +21,17 @@ function minutes(ms) {
 /**
  * @param {"message" | "recording"} one
  * @param {import("./edits.js").Thing} item
- * @param {(() => Promise<void>) | undefined} changed Missing for a read-only token.
+ * @param {import("../api.js").Grant} grant
+ * @param {() => Promise<void>} changed
  * @param {...HTMLElement} more Other buttons that change it.
  */
-function buttons(one, { id, from, at }, changed, ...more) {
+function buttons(one, { id, from, at }, grant, changed, ...more) {
   const path = apiPath(`${one}s`, id);
   const remove = task("Delete", async () => {
     if (await confirmed(`Delete the ${one}`, `It is from ${from}, ${dateTime(at)}. This cannot be undone.`)) await request(path, {}, "DELETE").then(changed);
   }, { className: "danger" });
-  return element("div", "row wraps", player(() => fetchSound(`${path}/audio`)), download(`${path}/audio`, `${one} ${at.slice(0, 10)} ${from}.wav`), ...(changed ? [...more, remove] : []));
+  const sound = has(grant, "listen") ? [player(() => fetchSound(`${path}/audio`)), download(`${path}/audio`, `${one} ${at.slice(0, 10)} ${from}.wav`)] : [];
+  return element("div", "row wraps", ...sound, ...(grant.read_only ? [] : [...more, remove]));
 }
 
 /** @type {Screen} */
@@ -43,7 +45,7 @@ export const messages = {
     mailbox.querySelector("input")?.setAttribute("aria-label", "Mailbox");
     const folder = make("select", { ariaLabel: "Which messages" }, new Option("New and heard", ""), new Option("New", "new"), new Option("Heard", "saved"));
     /** @type {Column} */
-    const controls = ["", (message) => buttons("message", message, grant.read_only ? undefined : list.reload,
+    const controls = ["", (message) => buttons("message", message, grant, list.reload,
       task(message.heard ? "Mark as new" : "Mark as heard", () => request(apiPath("messages", message.id), {}, "PATCH", { heard: !message.heard }).then(list.reload)))];
     const list = pagedList({
       path: "messages",
@@ -73,7 +75,7 @@ export const recordings = {
     const search = searchBox("Number or extension");
     const since = make("input", { type: "date", max: "9999-12-31", valueAsDate: new Date(Date.now() - weekMS) });
     /** @type {Column} */
-    const controls = ["", (recording) => buttons("recording", recording, grant.read_only ? undefined : list.reload)];
+    const controls = ["", (recording) => buttons("recording", recording, grant, list.reload)];
     const list = pagedList({
       path: "recordings",
       query: () => ({ tenant, q: search.value.trim(), since: since.value > "1971" ? new Date(`${since.value}T00:00`).toISOString() : "" }),

@@ -46,6 +46,7 @@ type Env struct {
 	View      *cluster.View
 	Directory directory.Directory
 	Rand      *rand.Rand // Unpredictable in production.
+	CallKey   []byte     // For Proof.
 	// Home is the way to a SIP URI, and to an end whose own address is no longer reachable.
 	Home path.Home
 	// TLSPort is Home's port for TLS.

@@ -133,8 +133,9 @@ func BenchmarkCall(b *testing.B) {
 		invite := step(call.Counted{}).Send[0]
 		respond(invite, "180 Ringing", "")
 		respond(invite, "200 OK", description)
-		step(call.Received{Message: request(b, "ACK", outside, ";tag="+id+"-1", "text/plain", ""), Flow: desk.Flow, At: env.Now})
-		bye := request(b, "BYE", outside, ";tag="+id+"-1", "text/plain", "")
+		tag := ";tag=" + id + "-1" + call.Proof(env.CallKey, id)
+		step(call.Received{Message: request(b, "ACK", outside, tag, "text/plain", ""), Flow: desk.Flow, At: env.Now})
+		bye := request(b, "BYE", outside, tag, "text/plain", "")
 		bye.CSeq().SeqNo++
 		if !respond(step(call.Received{Message: bye, Flow: desk.Flow, At: env.Now}).Send[1], "200 OK", "").Done {
 			b.Fatal("the call did not end")

@@ -20,21 +20,42 @@ import (
 // CANCEL from a keyed hash, so that every server gives a retransmission the same id. A proxy that tries another number
 // keeps the Call-ID, the CSeq and To (RFC 3261 §16.6), so the hash covers a number that is not the one in To.
 func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
-	ours, _ := leg.Tags(m)
 	req, isRequest := m.(*sipgo.Request)
-	if !isRequest || ours != "" {
+	if ours := ourName(m); !isRequest || ours != "" {
 		return leg.CallOfTag(ours)
 	}
 	if !req.IsInvite() && !req.IsCancel() {
 		return "", false
 	}
-	if user := leg.CallbackIn(req); user != "" {
-		return leg.CallOfTag(user)
-	}
 	if Retargeted(req) {
 		return hashOf(key, req, "\n"+sip.User(req.Recipient)), true
 	}
 	return hashOf(key, req, ""), true
+}
+
+// ourName returns the tag or the callback's URI by which a message names one of our legs, or "".
+func ourName(m sipgo.Message) string {
+	ours, _ := leg.Tags(m)
+	if req, isRequest := m.(*sipgo.Request); isRequest && ours == "" && (req.IsInvite() || req.IsCancel()) {
+		return leg.CallbackIn(req)
+	}
+	return ours
+}
+
+// Proof returns the end of a call's tags, which only a server can write. It earns a message its place in queues and nothing
+// else, so 32 bits are enough.
+func Proof(key []byte, id ident.CallID) string {
+	mac := hmac.New(sha256.New, key)
+	fmt.Fprintf(mac, "tag\n%s", id)
+	return "." + hex.EncodeToString(mac.Sum(nil)[:4])
+}
+
+// Proved reports whether a message has a tag that a server has given out.
+func Proved(key []byte, m sipgo.Message) bool {
+	ours := ourName(m)
+	id, named := leg.CallOfTag(ours)
+	dot := strings.IndexByte(ours, '.')
+	return named && dot >= 0 && strings.HasPrefix(ours[dot:], Proof(key, id))
 }
 
 // Retargeted reports whether a first INVITE or its CANCEL is for another number than the one in To, however each is

@@ -253,6 +253,7 @@ func (s *step) effects() Effects {
 func (s *step) addLeg(state leg.State, party routing.Party, way path.Path) *leg.Leg {
 	s.LastLeg++
 	l := leg.New(s.Record.ID, s.Epoch, s.LastLeg, state, party, way, s.Now)
+	l.LocalTag += Proof(s.env.CallKey, s.Record.ID)
 	s.Legs = append(s.Legs, l)
 	if s.View.Level >= level.Three {
 		l.Place.TenantAfter = max(0, s.Directory.DeletedAt(party.Tenant).UnixMilli())

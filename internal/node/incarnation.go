@@ -77,7 +77,7 @@ type incarnation struct {
 	lampLoop *loop.Real
 	lamps    *lamps.Service
 	// What each source has waiting on the three loops.
-	registering, calling, watching transport.Backlog
+	registering, calling, watching, straying transport.Backlog
 
 	received atomic.Uint64 // SIP messages.
 	serving  atomic.Bool

@@ -14,6 +14,9 @@ import (
 	"stayline/internal/sip/transport"
 )
 
+// strangerBacklog is for messages that anybody could have written, such as a CANCEL or a BYE with a tag that is not ours.
+const strangerBacklog = messageBacklog / 8
+
 func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow, at time.Time) {
 	in.received.Add(1)
 	request, _ := message.(*sipgo.Request)
@@ -71,6 +74,8 @@ func (in *incarnation) dispatch(message sipgo.Message, flow sip.Flow, at time.Ti
 		return
 	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
 		to = inbox{in.loop, "new", newCallBacklog, &in.calling}
+	case !in.server.Proved(message):
+		to = inbox{in.loop, "stranger", strangerBacklog, &in.straying}
 	}
 	contained := func() { in.contain(request, flow, handle) }
 	switch {

@@ -48,6 +48,9 @@ func (s *Server) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (ta
 	return s.edge.Screen(request, flow, at)
 }
 
+// Proved reports whether a message has a tag that a server has given out. It may be called from any goroutine.
+func (s *Server) Proved(message sipgo.Message) bool { return call.Proved(s.env.CallKey, message) }
+
 // Receive handles a message that arrived at one of the server's addresses at the given time. REGISTER goes to the registrar instead.
 func (s *Server) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	if s.serving.NoteMessage(flow, message); !s.reach.AnsweredOnWay(message, flow) {

@@ -77,7 +77,7 @@ type Server struct {
 func New(cfg Config, view *cluster.View) *Server {
 	s := &Server{admission: admission.New(), trunks: cfg.Trunks}
 	s.env = &part.Env{
-		Self: cfg.Self.Incarnation, Name: cfg.Self.Name, Lease: cfg.Lease,
+		Self: cfg.Self.Incarnation, Name: cfg.Self.Name, Lease: cfg.Lease, CallKey: cfg.CallKey,
 		Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log, SendPeer: cfg.SendPeer, Reconcile: s.reconcile,
 	}
 	s.env.Root = part.NewRoot(s.env, cfg.Store)
@@ -220,7 +220,7 @@ func (s *Server) wire(cfg Config) {
 		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{s.routeSoon, cfg.Office, calls, cfg.Seal, s.dispatch}.serve,
 	})
 	s.edge = edge.New(edge.Config{
-		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
+		Env: env, MaxCalls: cfg.MaxCalls, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
 		Absence: s.absence, Draws: s.draws, Removals: s.removals, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
 		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
 		Lapses: s.takeover.Lapses,

@@ -2,6 +2,7 @@
 package sip
 
 import (
+	"bytes"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -75,6 +76,17 @@ type Packet struct {
 	Tagged ident.CallID `cbor:"6,keyasint,omitempty"`
 	// Untaken is set on a packet that comes back because no connection took it, as opposed to one whose connection broke.
 	Untaken bool `cbor:"-"`
+}
+
+// ReplyShare divides a queue's room for the answers to messages that no call has, since anybody can draw those.
+const ReplyShare = 4
+
+// Room returns the length at which the packet is dropped from a queue that holds so many.
+func (p Packet) Room(most int) int {
+	if p.Call == "" && (p.Tagged != "" || bytes.HasPrefix(p.Data, []byte("SIP/2.0 "))) {
+		return most / ReplyShare
+	}
+	return most
 }
 
 // ParseTransport reads, in either case, the name of a transport that we can dial. Anything but TCP and TLS is UDP, the default.

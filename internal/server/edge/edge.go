@@ -36,7 +36,6 @@ type Guard interface {
 type Config struct {
 	*part.Env
 	MaxCalls int
-	CallKey  []byte
 
 	Queue     *admission.Queue
 	Outages   *health.Outages
@@ -82,7 +81,9 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	case known && request != nil && call.Opens(request):
 		e.repeated(request, received)
 	case known:
-		e.Mover.NoteReceived(id, flow, message)
+		if !e.Router.Stranger(received) { // It could hold up a drain.
+			e.Mover.NoteReceived(id, flow, message)
+		}
 		e.Reach.NoteReply(id, flow, message)
 		e.Router.Route(received)
 	case request == nil || request.IsAck():

@@ -71,7 +71,7 @@ func (o *Orders) Submit(order peer.ToHolder) {
 	if o.dispatch(order) {
 		return
 	}
-	if len(o.parked) >= maxParked {
+	if len(o.parked) >= maxParked || order.Send != nil && len(o.parked) >= order.Send.Room(maxParked) {
 		part.Dropped.WithLabelValues("holder").Inc()
 		return
 	}

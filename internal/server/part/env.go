@@ -20,6 +20,8 @@ type Env struct {
 	Self  ident.Incarnation
 	Name  ident.NodeName
 	Lease time.Duration
+	// CallKey makes calls' ids, and the proofs in their tags.
+	CallKey []byte
 	// RoundTrip is the longest that is measured to any other server.
 	RoundTrip time.Duration
 	// Slack is how much longer than usual a fault must last before any work is moved for it, because many servers have stalled.

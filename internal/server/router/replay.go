@@ -41,6 +41,8 @@ type replaying struct {
 	overdue []kept
 	// copies has what came in the present suspension, by its digest.
 	copies map[[sha256.Size]byte]*firstCopy
+	// unproved are the strangers' among those.
+	unproved shares
 	// reports has the last of each anchor from the present suspension, in which none can be sent.
 	reports map[netip.AddrPort]media.Report
 	// dueAt is when Detour should next be called. If that is long past, the server has stood still.
@@ -103,7 +105,7 @@ func (r *Router) noteCopy(message peer.ToOwner) (keep bool) {
 		}
 		first.followers++
 		return isBye(first.SIP)
-	case first != nil || len(r.copies) >= maxReplays:
+	case first != nil || len(r.copies) >= maxReplays || r.Stranger(message) && !r.unproved.enter(message.SIP.Flow):
 		return false
 	case r.copies == nil:
 		r.copies = map[[sha256.Size]byte]*firstCopy{}
@@ -219,7 +221,7 @@ func (r *Router) Resume(since time.Time) {
 			first.Late, first.Calm, first.After = true, 0, call.Outage{From: txn.Earliest(first.After.From, since), To: first.At}
 		}
 	}
-	r.copies = nil
+	r.copies, r.unproved = nil, shares{}
 	for i := range r.kept {
 		r.kept[i].until = r.kept[i].until.Add(r.Now().Sub(since))
 	}

@@ -23,10 +23,9 @@ import (
 )
 
 const (
-	maxHops    = 4
-	maxLookups = 1 << 13
-	// maxInLookups bounds the messages in all of them together, but for the first of each.
-	maxInLookups = 1 << 17
+	maxHops = 4
+	// maxInLookups bounds the messages in all lookups together, and maxNewInLookups those of them that are new calls.
+	maxInLookups, maxNewInLookups = 1 << 17, 1 << 13
 	// A call between owners is looked up again and again until it is claimed. Its messages wait, and none gets 481.
 	lookupRetry = 25 * time.Millisecond
 	lookupTries = int(txn.Timeout / lookupRetry)
@@ -64,9 +63,11 @@ type Config struct {
 type Router struct {
 	Config
 
-	// lookups hold messages while their call's owner is read. Past maxLookups, maxInLookups or RoomFor, messages are dropped.
-	lookups   map[ident.CallID]*lookup
-	inLookups int
+	// lookups hold messages while their call's owner is read. Each kind has a bound of its own, past which it is dropped.
+	lookups                 map[ident.CallID]*lookup
+	inLookups, newInLookups int
+	// strangers are the messages that wait to hear whether their calls exist.
+	strangers shares
 	replaying
 	arrivals arrivals
 	byeDates byeDates
@@ -75,6 +76,9 @@ type Router struct {
 type lookup struct {
 	waiting []peer.ToOwner
 	tries   int // Counted, since one read may wait for the whole of an outage.
+	// strangers has the flow of each message that counts in its source's share, until the call is found to exist.
+	strangers []sip.Flow
+	exists    bool
 }
 
 // New returns a Router that holds no message.
@@ -179,18 +183,48 @@ func (r *Router) send(owner ident.Incarnation, message peer.ToOwner) {
 
 // LookUp holds a message until the store has said who owns its call.
 func (r *Router) LookUp(message peer.ToOwner) {
-	l := r.lookups[message.Call]
+	l, begun := r.lookups[message.Call]
+	if !begun {
+		l = &lookup{}
+	}
 	switch {
-	case l != nil && slices.ContainsFunc(l.waiting, func(earlier peer.ToOwner) bool { return repeats(message, earlier) }):
-	case message.Hops >= maxHops || l == nil && len(r.lookups) >= maxLookups || l != nil && (len(l.waiting) >= RoomFor(message) || r.inLookups >= maxInLookups):
+	case slices.ContainsFunc(l.waiting, func(earlier peer.ToOwner) bool { return repeats(message, earlier) }):
+	case message.Hops >= maxHops || !r.join(l, message):
 		r.undelivered(message)
-	case l != nil:
-		l.waiting, r.inLookups = append(l.waiting, message), r.inLookups+1
-	default:
-		l = &lookup{waiting: []peer.ToOwner{message}}
+	case !begun:
 		r.lookups[message.Call] = l
 		r.readHead(message.Call, l)
 	}
+}
+
+// join adds a message to a lookup, if there is room for its kind.
+func (r *Router) join(l *lookup, message peer.ToOwner) bool {
+	switch {
+	case len(l.waiting) >= RoomFor(message) || r.inLookups >= maxInLookups:
+		return false
+	case isNew(message):
+		if r.newInLookups >= maxNewInLookups {
+			return false
+		}
+		r.newInLookups++
+	case !l.exists && r.Stranger(message):
+		if !r.strangers.enter(message.SIP.Flow) {
+			return false
+		}
+		l.strangers = append(l.strangers, message.SIP.Flow)
+	}
+	l.waiting, r.inLookups = append(l.waiting, message), r.inLookups+1
+	return true
+}
+
+func isNew(message peer.ToOwner) bool { return message.SIP != nil && authenticated(message.SIP) }
+
+// freeShares gives a lookup's strangers their room back.
+func (r *Router) freeShares(l *lookup) {
+	for _, flow := range l.strangers {
+		r.strangers.leave(flow)
+	}
+	l.strangers = nil
 }
 
 // repeats reports whether a message is a retransmission of another. A BYE's later copies are kept, since they date it.
@@ -213,7 +247,10 @@ func (r *Router) readHead(id ident.CallID, l *lookup) {
 		case l.tries >= lookupTries:
 			r.endLookup(id, r.undelivered)
 		default:
-			l.tries++
+			if l.tries++; err == nil {
+				l.exists = true
+				r.freeShares(l)
+			}
 			r.Loop.After(lookupRetry, func() { r.readHead(id, l) })
 		}
 	})
@@ -225,7 +262,11 @@ func (r *Router) undelivered(message peer.ToOwner) {
 		r.Reply(*message.SIP.Challenge)
 		return
 	}
-	part.Dropped.WithLabelValues("owner").Inc()
+	queue := "owner"
+	if r.Stranger(message) {
+		queue = "stranger"
+	}
+	part.Dropped.WithLabelValues(queue).Inc()
 }
 
 // Arrived says that this server now runs the call, and gives it the messages that waited.
@@ -234,8 +275,12 @@ func (r *Router) Arrived(id ident.CallID) { r.endLookup(id, r.Route) }
 func (r *Router) endLookup(id ident.CallID, each func(peer.ToOwner)) {
 	if l := r.lookups[id]; l != nil {
 		delete(r.lookups, id)
-		r.inLookups -= len(l.waiting) - 1
+		r.freeShares(l)
+		r.inLookups -= len(l.waiting)
 		for _, message := range l.waiting {
+			if isNew(message) {
+				r.newInLookups--
+			}
 			each(message)
 		}
 	}
@@ -283,7 +328,15 @@ func (r *Router) TryAgain(message peer.ToOwner, trunk string) {
 // Reroute passes a message to the calls that took a leg from the one that its tag names. If there is none,
 // it calls otherwise.
 func (r *Router) Reroute(message peer.ToOwner, otherwise func()) {
+	stranger := r.Stranger(message)
+	if stranger && !r.strangers.enter(message.SIP.Flow) {
+		r.undelivered(message)
+		return
+	}
 	r.Store.Takers(message.Call, func(takers []ident.CallID, err error) {
+		if stranger {
+			r.strangers.leave(message.SIP.Flow)
+		}
 		if err != nil {
 			part.Dropped.WithLabelValues("owner").Inc()
 			return

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part/parttest"
 	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
 )
 
 const self, lost, heir ident.Incarnation = 1, 2, 3
@@ -129,7 +130,7 @@ func TestAMessageThatWaitedForItsOwnerIsNotTakenForARepeatOfItsLaterCopy(t *test
 	r := newRig()
 	first := r.Now()
 	answer := func() {
-		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: sipgo.NewResponse(sipgo.StatusOK, "OK"), Data: []byte("200"), At: r.Now()}})
+		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: siptest.Parse[sipgo.Message](t, text("200", "call", "")), Data: []byte("200"), At: r.Now()}})
 	}
 	answer()
 	r.loop.Advance(time.Second)
@@ -150,8 +151,7 @@ func TestAMessageThatWaitedForItsOwnerIsNotTakenForARepeatOfItsLaterCopy(t *test
 func TestARequestFromAConnectionWaitsBehindAnyReplay(t *testing.T) {
 	r := newRig()
 	route := func(method sipgo.RequestMethod, transport sip.Transport, n int) {
-		request := sipgo.NewRequest(method, sipgo.Uri{})
-		request.AppendHeader(&sipgo.CSeqHeader{SeqNo: uint32(n), MethodName: method})
+		request := siptest.Parse[sipgo.Message](t, text(string(method), "call", ""))
 		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: request, Data: fmt.Append(nil, method, n), Flow: sip.Flow{Transport: transport}, At: r.Now()}})
 	}
 	for n := range 1000 {

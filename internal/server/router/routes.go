@@ -50,6 +50,11 @@ func (r *Routes) find(id ident.CallID) (known route, young bool) {
 	return r.old[key], false
 }
 
+func (r *Routes) knows(id ident.CallID) bool {
+	known, _ := r.find(id)
+	return known != route{}
+}
+
 // Owner returns the other live server that was last known to own the call.
 func (r *Routes) Owner(id ident.CallID) (ident.Incarnation, bool) {
 	known, young := r.find(id)

@@ -84,7 +84,7 @@ func (t *Transport) KeepAlive(flow sip.Flow, contact string) time.Duration {
 	s.sendDatagram(flow.Remote, sip.Lone{
 		Method: sipgo.OPTIONS, Target: contact, SentBy: flow.Local, Branch: probeBranch + id,
 		From: "sip:keepalive@" + flow.Local.String(), To: contact, CallID: id, Seq: 1,
-	}.Bytes())
+	}.Bytes(), maxOutgoing)
 	if quiet < natTimeout {
 		return probeAgain
 	}

@@ -38,13 +38,14 @@ func newOutbox() *outbox {
 	return &outbox{waiting: queue.New[datagram](), whole: recent.New[uint64, bool](maxOutgoing)}
 }
 
-func (s *site) sendDatagram(to netip.AddrPort, data []byte) {
+// sendDatagram drops the datagram if as many as room wait.
+func (s *site) sendDatagram(to netip.AddrPort, data []byte, room int) {
 	switch {
 	case !to.IsValid() || !inet.SameFamily(to.Addr(), s.local.Addr()):
 		unsent.WithLabelValues("address").Inc()
 	case !s.open():
 		unsent.WithLabelValues("gate").Inc()
-	case !s.t.outbox.waiting.Add(datagram{s, to, data}, maxOutgoing):
+	case !s.t.outbox.waiting.Add(datagram{s, to, data}, room):
 		unsent.WithLabelValues("socket").Inc()
 	}
 }

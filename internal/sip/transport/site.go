@@ -205,7 +205,7 @@ func (s *site) readDatagrams() {
 		if answer, is := answerKeepAlive(buffer[:n], from); !is {
 			s.t.admitDatagram(buffer[:n], sip.Flow{Local: s.local, Remote: from}, at)
 		} else if answer != nil {
-			s.sendDatagram(from, answer)
+			s.sendDatagram(from, answer, maxOutgoing/sip.ReplyShare)
 		}
 	}
 }

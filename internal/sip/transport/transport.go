@@ -214,7 +214,7 @@ func (t *Transport) Send(packet sip.Packet) {
 	case s == nil:
 		unsent.WithLabelValues("address").Inc()
 	case packet.Flow.Transport == sip.UDP:
-		s.sendDatagram(packet.Flow.Remote, packet.Data)
+		s.sendDatagram(packet.Flow.Remote, packet.Data, packet.Room(maxOutgoing))
 	default:
 		message := connection.Message{Packet: packet, Label: packet.Label()}
 		c := s.streamFor(message)

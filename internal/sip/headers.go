@@ -2,7 +2,6 @@ package sip
 
 import (
 	"errors"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,10 +16,7 @@ func User(uri sipgo.Uri) string {
 		user = uri.Raw()
 	}
 	user, _, _ = strings.Cut(user, ";")
-	if plain, err := url.PathUnescape(user); err == nil {
-		return plain
-	}
-	return user
+	return unescaped(user)
 }
 
 // Values returns the value of each header of a parsed message that has the name, in order.

@@ -27,8 +27,8 @@ func Address(message sipgo.Message, name string) (uri sipgo.Uri, found bool) {
 
 // NameAddress reads one item of such a header, with its display name.
 func NameAddress(item string) (name string, uri sipgo.Uri, found bool) {
-	name, err := sipgo.ParseAddressValue(strings.TrimSpace(item), &uri, new(sipgo.HeaderParams))
-	return name, uri, err == nil
+	address, found := parseAddress(strings.TrimSpace(item))
+	return address.DisplayName, address.Address, found
 }
 
 // StatusBadEvent refuses an event package (RFC 6665 §8.3.2).

@@ -43,16 +43,10 @@ const (
 	blankLine = "\r\n\r\n"
 )
 
-// headerParser leaves Referred-By as text, since nothing reads it. sipgo's own parser of Refer-To misses the URI after
-// a name with an escaped quote.
+// headerParser leaves Referred-By as text, since nothing reads it.
 var headerParser = func() sipgo.HeadersParser {
 	parsers := maps.Clone(sipgo.DefaultHeadersParser())
 	delete(parsers, "referred-by")
-	parsers["refer-to"] = func(_ []byte, text string) (sipgo.Header, error) {
-		var header sipgo.ReferToHeader
-		_, err := sipgo.ParseAddressValue(text, &header.Address, new(sipgo.HeaderParams))
-		return &header, err
-	}
 	return parsers
 }()
 
@@ -64,6 +58,23 @@ func Parse(data []byte) (message sipgo.Message, err error) {
 		return nil, &Malformed{Code: sipgo.StatusInternalServerError, Reason: "Server Internal Error"}
 	}
 	return message, err
+}
+
+// Text returns a message in the bytes that Parse read, so that whoever parses them reads the same. Parse keeps the head in
+// sipgo's field for the source, of which nothing else makes use. Only a message that was put together is printed.
+func Text(message sipgo.Message) []byte {
+	head := dataOf(message).Source()
+	if head == "" {
+		return []byte(message.String())
+	}
+	return append(Append(make([]byte, 0, len(head)+len(blankLine)+len(message.Body())), head, blankLine), message.Body()...)
+}
+
+func dataOf(message sipgo.Message) *sipgo.MessageData {
+	if request, is := message.(*sipgo.Request); is {
+		return &request.MessageData
+	}
+	return &message.(*sipgo.Response).MessageData
 }
 
 // parser reads one message's head.
@@ -85,7 +96,8 @@ func (p parser) own(line string) string {
 
 func parse(data []byte) (sipgo.Message, error) {
 	head, body, complete := bytes.Cut(bytes.TrimLeft(data, crlf), []byte(blankLine))
-	startLine, fields, _ := strings.Cut(string(head), crlf)
+	text := string(head)
+	startLine, fields, _ := strings.Cut(text, crlf)
 	// A server keeps far more registrations and subscriptions than calls.
 	p := parser{new(usual), len(head) > maxShared || strings.HasPrefix(startLine, "REGISTER") || strings.HasPrefix(startLine, "SUBSCRIBE")}
 	message, fault := p.startLine(p.own(startLine))
@@ -106,6 +118,7 @@ func parse(data []byte) (sipgo.Message, error) {
 		fault = finish(message, body)
 	}
 	if fault == nil {
+		dataOf(message).SetSource(text)
 		return message, nil
 	}
 	if request, ok := message.(*sipgo.Request); ok && !request.IsAck() && request.Via() != nil {
@@ -197,39 +210,27 @@ func withRouteParams(header sipgo.Header, item string) sipgo.Header {
 
 // parse reads one value in any spelling. It returns nil for a bad one.
 func (k headerKind) parse(item string) sipgo.Header {
-	line := k.appendTidy(Append(make([]byte, 0, len(k.name)+1+len(item)), k.name, ":"), item)
-	plain, params := line, []byte(nil)
-	if k.syntax == viaSyntax && bytes.IndexByte(line, '"') >= 0 {
-		plain, params, _ = bytes.Cut(line, []byte(";"))
+	value, params := string(k.appendTidy(make([]byte, 0, len(item)), item)), ""
+	if k.addresses {
+		address, ok := parseAddress(value)
+		if header := addressHeader(k.syntax, address); ok && valid(header) {
+			return header
+		}
+		return nil
 	}
-	if k.addresses && bytes.IndexByte(line, '[') >= 0 {
-		plain = []byte(markHosts(string(line)))
+	if k.syntax == viaSyntax {
+		value, params, _ = strings.Cut(value, ";")
 	}
-	parsed, err := headerParser.ParseHeader(make([]sipgo.Header, 0, 1), plain)
+	parsed, err := headerParser.ParseHeader(make([]sipgo.Header, 0, 1), Append(nil, k.name, ":", value))
 	if err != nil || len(parsed) != 1 || !valid(parsed[0]) {
 		return nil
 	}
-	if via, isVia := parsed[0].(*sipgo.ViaHeader); isVia && params != nil {
-		via.Params = quotedParams(string(params))
+	if via, ok := parsed[0].(*sipgo.ViaHeader); ok {
+		if via.Params, ok = parseParams(params); !ok {
+			return nil
+		}
 	}
 	return parsed[0]
-}
-
-// quotedParams reads parameters among which are quoted strings, which sipgo would split at a comma or semicolon.
-// A value keeps its quotes, unless it has white space, for which sipgo writes them again.
-func quotedParams(text string) (params sipgo.HeaderParams) {
-	for len(text) > 0 {
-		end := 0
-		for end < len(text) && text[end] != ';' {
-			end = skipEnclosed(text, end)
-		}
-		name, value, _ := strings.Cut(text[:end], "=")
-		if strings.ContainsAny(value, " \t") {
-			value = strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)
-		}
-		params, text = append(params, sipgo.HeaderKV{K: name, V: value}), text[min(end+1, len(text)):]
-	}
-	return params
 }
 
 func hasLineEnd(text string) bool {

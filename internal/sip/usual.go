@@ -8,7 +8,7 @@ import (
 )
 
 // usual reads headers as nearly every end spells them, in one pass and into one block of memory for the whole message.
-// It declines any other spelling, right or wrong, which is then tidied and left to sipgo.
+// It declines any other spelling, right or wrong, which is then tidied and left to headerKind.parse.
 type usual struct {
 	via         sipgo.ViaHeader
 	from        sipgo.FromHeader
@@ -65,14 +65,8 @@ func (u *usual) read(name string, s syntax, value string) (header sipgo.Header) 
 		header = place(u, s, &u.from, sipgo.FromHeader(u.readAddress(&c)))
 	case toSyntax:
 		header = place(u, s, &u.to, sipgo.ToHeader(u.readAddress(&c)))
-	case contactSyntax:
-		header = new(u.readAddress(&c))
-	case routeSyntax:
-		header = &sipgo.RouteHeader{Address: u.readAddress(&c).Address}
-	case recordRouteSyntax:
-		header = &sipgo.RecordRouteHeader{Address: u.readAddress(&c).Address}
-	case referToSyntax:
-		header = &sipgo.ReferToHeader{Address: u.readAddress(&c).Address}
+	case contactSyntax, routeSyntax, recordRouteSyntax, referToSyntax:
+		header = addressHeader(s, u.readAddress(&c))
 	case callIDSyntax:
 		header = place(u, s, &u.callID, sipgo.CallIDHeader(c.take(len(value))))
 	case typeSyntax:
@@ -137,7 +131,7 @@ func (u *usual) readParams(c *cursor, names letters) sipgo.HeaderParams {
 		if c.accept("=") {
 			value = c.word(anyCase)
 		}
-		params.Add(name, value)
+		params = append(params, sipgo.HeaderKV{K: name, V: value})
 	}
 	if len(params) == 0 {
 		return nil

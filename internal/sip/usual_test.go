@@ -91,7 +91,7 @@ func TestHeadersOfOneMessageShareNoParameters(t *testing.T) {
 			t.Fatal(err)
 		}
 		message.Via().Params.Add("x", "")
-		if got := string(Text(message)); got != message.String() || got != strings.Replace(text, ";rport", ";rport;x", 1) {
+		if got := message.String(); got != strings.Replace(text, ";rport", ";rport;x", 1) {
 			t.Error(got)
 		}
 	}

@@ -1,7 +1,6 @@
 package sip
 
 import (
-	"bytes"
 	"cmp"
 	"net/netip"
 	"strconv"
@@ -23,22 +22,6 @@ func Append(out []byte, parts ...string) []byte {
 // AppendNumber appends a prefix and a number in decimal.
 func AppendNumber[N ~int | ~uint8 | ~uint16 | ~uint32](out []byte, prefix string, n N) []byte {
 	return strconv.AppendInt(append(out, prefix...), int64(n), 10)
-}
-
-// Text returns a whole message.
-func Text(message sipgo.Message) []byte {
-	out := make([]byte, 0, 2048)
-	switch m := message.(type) {
-	case *sipgo.Request:
-		out = Append(AppendURI(Append(out, string(m.Method), " "), &m.Recipient), " ", m.SipVersion)
-	case *sipgo.Response:
-		out = Append(AppendNumber(append(out, m.SipVersion...), " ", m.StatusCode), " ", m.Reason)
-	}
-	out = append(out, crlf...)
-	for _, header := range headersOf(message) {
-		out = AppendHeader(out, header)
-	}
-	return bytes.Clone(append(append(out, crlf...), message.Body()...))
 }
 
 func headersOf(message sipgo.Message) []sipgo.Header {

@@ -127,9 +127,9 @@ type Hop struct {
 // NextHop reads the first route or, without one, the target (RFC 3263 §4).
 func (d *Dialog) NextHop() Hop {
 	uri := parseURI(d.hop())
-	maddr, _ := parameter(uri, "maddr")
+	maddr, _ := sip.Param(&uri, "maddr")
 	hop := Hop{Host: cmp.Or(maddr, uri.Host), Port: uri.Port}
-	if hop.Transport, _ = parameter(uri, "transport"); uri.IsEncrypted() {
+	if hop.Transport, _ = sip.Param(&uri, "transport"); uri.IsEncrypted() {
 		hop.Transport = "tls"
 	}
 	ip := sip.AddressOf(hop.Host)
@@ -147,16 +147,6 @@ func (h Hop) Secure() bool { return sip.ParseTransport(h.Transport).Secure() }
 
 // Address returns the host, as it is reached by that transport.
 func (h Hop) Address(transport sip.Transport) sip.Host { return sip.HostAt(h.Host, h.Port, transport) }
-
-// parameter finds one of a URI's parameters, whose names have no case (§19.1.4).
-func parameter(uri sipgo.Uri, name string) (string, bool) {
-	for _, param := range uri.UriParams {
-		if strings.EqualFold(param.K, name) {
-			return param.V, true
-		}
-	}
-	return "", false
-}
 
 func (d *Dialog) hop() string {
 	if len(d.Routes) > 0 {
@@ -223,7 +213,7 @@ func (d *Dialog) route() (uri string, routes []string) {
 	if len(d.Routes) == 0 {
 		return d.Target, nil
 	}
-	if _, loose := parameter(parseURI(d.Routes[0]), "lr"); !loose {
+	if _, loose := sip.Param(new(parseURI(d.Routes[0])), "lr"); !loose {
 		return d.Routes[0], append(slices.Clone(d.Routes[1:]), d.Target)
 	}
 	return d.Target, d.Routes

@@ -110,7 +110,7 @@ func (r *Registrar) store(held *holding, req *request) {
 func (p *phone) apply(req *request, stored []Binding) ([]Binding, *refusal) {
 	var kept []Binding
 	for _, binding := range stored {
-		named := slices.ContainsFunc(req.contacts, func(c asked) bool { return c.ID == binding.ID })
+		named := slices.ContainsFunc(req.contacts, func(c asked) bool { return c.names(&binding) })
 		replaced := slices.ContainsFunc(req.contacts, func(c asked) bool { return c.succeeds(&binding) })
 		switch {
 		case !named && !replaced && !req.wildcard:
@@ -136,9 +136,18 @@ func (p *phone) apply(req *request, stored []Binding) ([]Binding, *refusal) {
 	return kept, nil
 }
 
-// succeeds recognises a phone that has reconnected and put its new port in its Contact.
+// names reports whether a contact is the binding's. An instance alone lets a device replace its contact, but a removal is
+// only for the URI that it names, unless it has a reg-id (RFC 3261 §10.3, RFC 5626 §6). That need not repeat the instance.
+func (a *asked) names(old *Binding) bool {
+	if a.Interval > 0 || a.RegID != "" && old.RegID != "" {
+		return a.ID == old.ID
+	}
+	return a.ID == old.ID && sip.SameURI(a.URI, old.URI) || a.URI == old.URI && a.CallID == old.CallID
+}
+
+// succeeds recognises a phone that has reconnected and put its new port in its Contact, or that spells that in another way.
 func (a *asked) succeeds(old *Binding) bool {
-	return a.Interval > 0 && a.RegID == old.RegID && (a.CallID == old.CallID && a.Flow != old.Flow || a.sameApp(old))
+	return a.Interval > 0 && a.RegID == old.RegID && (a.CallID == old.CallID && (a.Flow != old.Flow || sip.SameURI(a.URI, old.URI)) || a.sameApp(old))
 }
 
 func (p *phone) outOfOrder(req *request, binding *Binding) bool {
@@ -148,14 +157,15 @@ func (p *phone) outOfOrder(req *request, binding *Binding) bool {
 	return binding.CallID == req.callID && req.cseq < binding.CSeq
 }
 
-// grant sends the 200 OK. It lists only the request's own contacts, since the others may be at other addresses.
+// grant sends the 200 OK. It lists those of the request's contacts that are bound. It leaves out other devices', since those
+// may be at other addresses.
 func (r *Registrar) grant(p *phone, req *request) {
 	now := r.cfg.Loop.Now()
 	var headers []sipgo.Header
 	var granted time.Duration
 	for _, contact := range req.contacts {
 		e := p.find(&contact.Binding)
-		if e == nil {
+		if e == nil || contact.Interval == 0 || e.URI != contact.URI {
 			continue
 		}
 		if e.ousted() {

@@ -264,3 +264,43 @@ func TestAPhoneThatACallWaitsForGoesAheadOfAStampede(t *testing.T) {
 		t.Errorf("after %d answers it has %v", len(w.sent), contacts)
 	}
 }
+
+func TestARemovalTakesOnlyTheContactThatItNames(t *testing.T) {
+	const instance, old, next = `;+sip.instance="<urn:uuid:1>"`, "<sip:100@10.0.0.8;transport=udp>", "<sip:100@10.0.0.9;transport=udp;ob>"
+	for removal, stays := range map[string]bool{
+		old + instance: true, old: true, old + instance + ";reg-id=1": true,
+		next + instance: false, next: false, "<sip:100@10.0.0.9;Transport=UDP>" + instance: false,
+	} {
+		w, p := newWorld(t), phoneAt(x, 4000)
+		w.register(200, p, "Contact: "+old+instance)
+		p.Flow = phoneAt(x, 4001).Flow
+		w.register(200, p, "Contact: "+next+instance)
+		if listed := w.register(200, p, "Contact: "+removal+";expires=0").Contact(); listed != nil || len(w.lookup()) == 1 != stays {
+			t.Errorf("removing %s lists %v and leaves %v", removal, listed, w.lookup())
+		}
+	}
+}
+
+func TestThe200ListsOnlyTheContactsThatAreBound(t *testing.T) {
+	const instance, old, next = `;+sip.instance="<urn:uuid:1>"`, "Contact: <sip:100@10.0.0.8>", "Contact: <sip:100@10.0.0.9>"
+	for _, lines := range [][]string{
+		{next + instance, old + instance + ";expires=0"}, {old + instance + ";expires=0", next + instance},
+		{next + instance + ";reg-id=1", old + instance + ";reg-id=1;expires=0"}, {next + instance, "Contact: <sip:100@10.0.0.7>" + instance},
+	} {
+		w, p := newWorld(t), phoneAt(x, 4000)
+		w.register(200, p, old+instance)
+		p.Flow = phoneAt(x, 4001).Flow
+		response := w.register(200, p, lines...)
+		if listed := sip.Contacts(&response.MessageData); len(listed) != 1 || listed[0].Address.Host != "10.0.0.9" || sip.Value(response, "Expires") == "" {
+			t.Errorf("%q: %v", lines, response)
+		}
+		w.wantFlows(p.Flow)
+	}
+}
+
+func TestARefreshThatSpellsItsContactAnewIsTheSameDevice(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.register(200, p, "Contact: <sip:100@10.0.0.9;a=1;transport=udp>")
+	w.register(200, p, "Contact: <sip:100@10.0.0.9;transport=UDP;a=1;ob>")
+	w.wantFlows(p.Flow)
+}

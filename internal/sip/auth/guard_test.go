@@ -301,3 +301,26 @@ func TestGuessersLockOutNoPhoneThatIsRegisteredElsewhere(t *testing.T) {
 	b.want(login(working), "acme/100")
 	b.want(login(neighbour), "acme/101")
 }
+
+func TestAccountsAtOneCarrierAreToldApart(t *testing.T) {
+	b, network := newBench(t), []netip.Prefix{netip.MustParsePrefix("203.0.113.0/24")}
+	var err error
+	if b.dir, err = directory.Build(directory.File{Tenants: []directory.Tenant{{Name: "acme", Domain: "acme.test"}}, Trunks: []directory.Trunk{
+		{Name: "a", Host: "203.0.113.1", Username: "7001", Password: "x"}, {Name: "b", Host: "203.0.113.1", Username: "7002@carrier.test", Password: "x"},
+		{Name: "c", Host: "203.0.113.2", Username: "+15550103", Password: "x", Sources: network}, {Name: "d", Host: "203.0.113.1", Domain: "d.carrier.test"},
+		{Name: "pbx", Host: "203.0.113.20", Serves: []string{"acme"}},
+	}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ source, target, to, want string }{
+		{"203.0.113.1", "7002@us", "+15550111@us", "/b"}, {"203.0.113.1", "+15550111@us", "7002@us", "/b"}, {"203.0.113.1", "7002@us", "7001@us", "/b"},
+		{"203.0.113.1", "%2B15550103@us", "1@us", "/c"}, {"203.0.113.1", "1@us", "1@D.carrier.test", "/d"}, {"203.0.113.1", "1@us", "1@us", "/a"},
+		{"203.0.113.1", "7002@us;trunk=a", "1@us", "/a"}, {"203.0.113.20", "+15550103@us", "1@us", "/pbx"}, {"203.0.113.2", "7002@us", "1@us", "/c"},
+	} {
+		p := phone("+15550100", "", c.source+":5060")
+		request := bytes.Replace(p.Invite("x"), []byte("sip:x@"+p.Domain), []byte("sip:"+c.target), 1)
+		if got := b.check(p, bytes.Replace(request, []byte("sip:x@"+p.Domain), []byte("sip:"+c.to), 1)); got != c.want {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"cmp"
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -12,7 +14,7 @@ import (
 )
 
 // TrunkParam is the parameter of a registered Contact that names the trunk. It tells apart two accounts at
-// one carrier, and proves nothing by itself.
+// one carrier that keeps it, and proves nothing by itself.
 const TrunkParam = "trunk"
 
 // SetHosts replaces the addresses that the trunks' host names resolve to, by trunk. The guard keeps the map.
@@ -28,7 +30,6 @@ const (
 	fitsNetwork
 	fitsIP
 	fitsPort
-	fitsName
 )
 
 // IsCarrier reports whether a flow's source fits any trunk.
@@ -38,20 +39,52 @@ func (g *Guard) IsCarrier(dir directory.Directory, flow sip.Flow) bool {
 	return slices.ContainsFunc(dir.Trunks(), func(trunk directory.Trunk) bool { return g.fit(&trunk, flow) != fitsNot })
 }
 
-// trunkAt returns the trunk that fits the request's source best, and whether more than the IP address fits.
+// trunkAt returns the trunk that a request belongs to, and whether more than the IP address shows that it is a trunk's.
 func (g *Guard) trunkAt(dir directory.Directory, request *sipgo.Request, flow sip.Flow) (name string, exact bool) {
 	named, _ := url.PathUnescape(request.Recipient.UriParams.GetOr(TrunkParam, ""))
-	best := fitsNot
+	var nearest, account candidate
 	for _, trunk := range dir.Trunks() {
-		fit := g.fit(&trunk, flow)
-		if fit != fitsNot && trunk.Name == named {
-			fit = fitsName
+		c := candidate{name: trunk.Name, fit: g.fit(&trunk, flow), feature: len(trunk.Serves) > 0}
+		switch {
+		case c.fit == fitsNot:
+			continue
+		case trunk.Name == named:
+			return named, true
+		case c.fit > nearest.fit:
+			nearest = c
 		}
-		if fit > best {
-			best, name = fit, trunk.Name
+		if c.user, c.domain = signsOf(&trunk, request); cmp.Or(c.user-account.user, c.fit-account.fit, c.domain-account.domain) > 0 {
+			account = c
 		}
 	}
-	return name, best >= fitsPort
+	if nearest.feature || account.feature { // A feature server dials any number, an account's too.
+		account = nearest
+	}
+	return account.name, nearest.fit == fitsPort
+}
+
+// candidate is a trunk whose addresses include a request's source.
+type candidate struct {
+	name              string
+	user, fit, domain int
+	feature           bool
+}
+
+// signsOf weighs what shows that a request is for a trunk's account. Its user counts for more in the Request-URI than in To.
+// Its domain counts for less than the source, since a carrier's trunks may all share one.
+func signsOf(trunk *directory.Trunk, request *sipgo.Request) (user, domain int) {
+	to := request.To().Address
+	switch {
+	case trunk.Username == "":
+	case sip.User(request.Recipient) == trunk.User():
+		user = 2
+	case sip.User(to) == trunk.User():
+		user = 1
+	}
+	if own := sip.WithoutPort(cmp.Or(trunk.Domain, trunk.Host)); strings.EqualFold(to.Host, own) || strings.EqualFold(request.From().Address.Host, own) {
+		domain = 1
+	}
+	return user, domain
 }
 
 func (g *Guard) fit(trunk *directory.Trunk, flow sip.Flow) int {

@@ -208,15 +208,27 @@ func (l *line) registered(a *attempt, response *sipgo.Response) time.Duration {
 	for i, host := range l.record.Hosts {
 		l.record.Hosts[i].Registrar = host.Remote == a.remote
 	}
-	// Carriers rewrite contacts and list others' too, so ours cannot always be told. The shortest is safe.
-	granted := l.seconds()
-	for _, contact := range append(sip.Contacts(&response.MessageData), &sipgo.ContactHeader{}) {
-		if seconds := sip.Expires(response, contact, granted); seconds > 0 {
-			granted = min(granted, seconds)
-		}
-	}
+	granted := grantOf(response, a.contact, l.seconds())
 	l.noteBinding(a.remote, granted)
 	return max(time.Duration(granted)*time.Second/2, time.Second)
+}
+
+// grantOf returns the seconds for which a 200 grants our contact (RFC 3261 §10.2.4). It lists other devices' too. If the
+// carrier has rewritten ours, that is among those which name a trunk, or else among all, and the shortest is safe.
+func grantOf(response *sipgo.Response, ours string, asked uint32) uint32 {
+	live := slices.DeleteFunc(sip.Contacts(&response.MessageData), func(c *sipgo.ContactHeader) bool { return sip.Expires(response, c, asked) == 0 })
+	listed := slices.DeleteFunc(slices.Clone(live), func(c *sipgo.ContactHeader) bool { return !sip.SameURI(c.Address.String(), ours) })
+	if len(listed) == 0 {
+		listed = slices.DeleteFunc(slices.Clone(live), func(c *sipgo.ContactHeader) bool { return !c.Address.UriParams.Has(auth.TrunkParam) })
+	}
+	if len(listed) == 0 {
+		listed = live
+	}
+	granted := asked
+	for _, contact := range append(listed, &sipgo.ContactHeader{}) { // The last stands for the Expires header.
+		granted = min(granted, cmp.Or(sip.Expires(response, contact, asked), asked))
+	}
+	return granted
 }
 
 // failed returns the time until the next attempt, which goes to the next host.

@@ -372,3 +372,24 @@ func TestRetryAfterIsKept(t *testing.T) {
 		w.wantRegistered(1)
 	}
 }
+
+func TestOnlyOurOwnContactSetsTheRefresh(t *testing.T) {
+	const other = "<sip:me@198.51.100.9>;expires=4, "
+	for name, c := range map[string]struct {
+		lists   func(ours string) string
+		seconds int
+	}{
+		"as it was sent":        {func(ours string) string { return other + "<" + ours + ">;expires=40" }, 20},
+		"without its parameter": {func(ours string) string { return other + "<" + strings.Split(ours, ";")[0] + ">;expires=40" }, 20},
+		"at another address":    {func(string) string { return other + "<sip:me@198.51.100.1;trunk=main>;expires=40" }, 20},
+		"beyond recognition":    {func(string) string { return other + "<sip:me@198.51.100.1>;expires=40" }, 2},
+	} {
+		w := newWorld(t, false, account)
+		w.lists = c.lists
+		w.Advance(time.Second)
+		w.registers = nil
+		if w.Advance(40 * time.Second); len(w.registers) != 2*40/c.seconds { // Each is challenged.
+			t.Errorf("listed %s: %d requests in 40 s", name, len(w.registers))
+		}
+	}
+}

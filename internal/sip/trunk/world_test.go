@@ -54,9 +54,10 @@ type world struct {
 	dead       map[netip.AddrPort]bool // Hosts that do not answer.
 	countFirst bool                    // The carrier refuses a new contact even in the request that removes the old.
 	minimum    uint32
-	overloaded map[netip.AddrPort]int // Hosts that refuse with this status, and ask for two minutes.
-	grant      string                 // The seconds that it grants; 20 if empty.
-	contacts   map[string]time.Time   // Until when each is registered.
+	overloaded map[netip.AddrPort]int   // Hosts that refuse with this status, and ask for two minutes.
+	grant      string                   // The seconds that it grants; 20 if empty.
+	lists      func(ours string) string // The Contact header of its 200, if set.
+	contacts   map[string]time.Time     // Until when each is registered.
 	registers  []*sipgo.Request
 	last       sip.Flow // Of the last accepted REGISTER.
 }
@@ -183,6 +184,9 @@ func (w *world) register(request *sipgo.Request, flow sip.Flow) (int, []sipgo.He
 		w.t.Errorf("two contacts at once: %v", next)
 	}
 	w.contacts, w.last = next, flow
+	if w.lists != nil {
+		return 200, []sipgo.Header{sipgo.NewHeader("Contact", w.lists(request.Contact().Address.String()))}
+	}
 	return 200, []sipgo.Header{sipgo.NewHeader("Expires", cmp.Or(w.grant, "20"))}
 }
 

@@ -34,6 +34,9 @@ func fitOf(number string) fit {
 // another way only if that leaves no doubt of its country. Anything else is returned as it came.
 func FromTrunk(trunk directory.Trunk, written string) string {
 	p, digits := planOf(trunk.CountryCode, "", ""), bare(written)
+	if number, exact := inNationalFormat(trunk, digits); exact {
+		return number
+	}
 	national, whole := p.e164(digits)
 	if whole && national == digits {
 		return digits
@@ -64,6 +67,14 @@ func FromTrunk(trunk directory.Trunk, written string) string {
 	return written
 }
 
+// inNationalFormat reads what a trunk with that format has written just as its country does.
+func inNationalFormat(trunk directory.Trunk, digits string) (number string, exact bool) {
+	if trunk.NumberFormat != "national" {
+		return "", false
+	}
+	return countryOf(trunk.CountryCode).read(digits)
+}
+
 // looksNational reports whether digits begin with a prefix, where the plan needs one.
 func (p plan) looksNational(digits string) bool {
 	return p.country == northAmerica || strings.HasPrefix(digits, p.national)
@@ -72,6 +83,9 @@ func (p plan) looksNational(digits string) bool {
 // calledNumbers lists the ways to read a called number, the trunk's own first. Only one of our numbers counts, so nothing is guessed.
 func calledNumbers(trunk directory.Trunk, written string) [2]string {
 	national, _ := planOf(trunk.CountryCode, "", "").e164(written)
+	if number, exact := inNationalFormat(trunk, bare(written)); exact {
+		national = number
+	}
 	if trunk.NumberFormat == "national" {
 		return [...]string{national, "+" + bare(written)}
 	}
@@ -86,20 +100,11 @@ func Names(trunk directory.Trunk, written, number string) bool {
 
 // ForTrunk returns a number as the carrier writes it. Anything but an E.164 number stays as it is.
 func ForTrunk(trunk directory.Trunk, number string) string {
-	digits, public := strings.CutPrefix(number, "+")
-	if !public {
-		return number
-	}
-	switch p := planOf(trunk.CountryCode, "", ""); {
-	case trunk.NumberFormat == "e164":
+	switch digits, public := strings.CutPrefix(number, "+"); {
+	case public && trunk.NumberFormat == "e164":
 		return digits
-	case trunk.NumberFormat != "national":
-		return number
-	case !strings.HasPrefix(digits, p.country):
-		return p.international + digits
-	case p.country == northAmerica:
-		return digits[len(p.country):]
-	default:
-		return p.national + digits[len(p.country):]
+	case public && trunk.NumberFormat == "national":
+		return countryOf(trunk.CountryCode).write(number)
 	}
+	return number
 }

@@ -114,7 +114,8 @@ var (
 // may also stop at a service's three digits, such as 911, or be long enough to pass for one abroad.
 func misreadBy(trunk directory.Trunk, number string) bool {
 	p := planOf(trunk.CountryCode, "", "")
-	return p.misreads(number) || p.country == northAmerica && trunk.NumberFormat == "national" && needsItsOne.MatchString(number)
+	return p.misreads(number) ||
+		trunk.NumberFormat == "national" && (p.country == northAmerica && needsItsOne.MatchString(number) || countryOf(p.country).takesForAbroad(number))
 }
 
 // costly lists the prefixes that are barred even inside the tenant's own country code: premium rates, and

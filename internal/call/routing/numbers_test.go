@@ -53,3 +53,44 @@ func TestEveryCountrysNumbersAreReadAsATrunkWritesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestANationalTrunkGetsWhatItsCountryDials(t *testing.T) {
+	for _, c := range []struct{ country, number, written string }{
+		{"61", "+611800160401", "1800160401"}, {"61", "+611300975707", "1300975707"}, {"61", "+61255501234", "0255501234"}, {"61", "+12125550188", "001112125550188"},
+		{"81", "+442079460123", "010442079460123"}, {"7", "+74951234567", "84951234567"}, {"7", "+442079460123", "810442079460123"},
+		{"36", "+3612345678", "0612345678"}, {"52", "+522001234567", "2001234567"}, {"54", "+5491123456789", "0111523456789"},
+		{"972", "+442079460123", "00442079460123"}, {"55", "+442079460123", "+442079460123"}, {"44", "+447700900123", "07700900123"},
+	} {
+		trunk := directory.Trunk{NumberFormat: "national", CountryCode: c.country}
+		if written, read := ForTrunk(trunk, c.number), FromTrunk(trunk, c.written); written != c.written || read != c.number || !Names(trunk, c.written, c.number) {
+			t.Errorf("%+v: written %s, read %s", c, written, read)
+		}
+	}
+}
+
+func TestNoNumberAtHomeIsDialledAsOneAbroad(t *testing.T) {
+	for country, number := range map[string]string{"7": "+710442079460123", "81": "+8110442079460123", "65": "+65001442079460", "972": "+972134420794601"} {
+		if trunk := (directory.Trunk{NumberFormat: "national", CountryCode: country}); !misreadBy(trunk, number) {
+			t.Errorf("%s is dialled as %s", number, ForTrunk(trunk, number))
+		}
+	}
+}
+
+func TestEveryKindOfNumberIsDialledInItsOwnCountry(t *testing.T) {
+	for region := range phonenumbers.GetSupportedRegions() {
+		for kind := phonenumbers.FIXED_LINE; kind < phonenumbers.UNKNOWN; kind++ {
+			example := phonenumbers.GetExampleNumberForType(region, kind)
+			if example == nil {
+				continue
+			}
+			number, trunk := phonenumbers.Format(example, phonenumbers.E164), directory.Trunk{NumberFormat: "national", CountryCode: strconv.Itoa(int(example.GetCountryCode()))}
+			written := ForTrunk(trunk, number)
+			if dialled, _ := phonenumbers.Parse(written, region); phonenumbers.Format(dialled, phonenumbers.E164) != number {
+				t.Errorf("%s is written as %s, which reaches %v", number, written, dialled)
+			}
+			if read := FromTrunk(trunk, written); read != number && len(written) > minDigits || countryOf(trunk.CountryCode).takesForAbroad(number) {
+				t.Errorf("%s is written as %s, and read as %s", number, written, read)
+			}
+		}
+	}
+}

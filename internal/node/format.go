@@ -15,6 +15,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/probe"
 )
@@ -65,19 +66,29 @@ func (n *node) readsOwnFormat(ctx context.Context, member ident.Endpoint) bool {
 
 // refuseOldMembers names a member of format 1, which could not read what this node writes.
 func (n *node) refuseOldMembers(ctx context.Context) error {
+	if _, old := n.askMembers(ctx, n.store.Members(), askFormat); old != "" {
+		return fmt.Errorf("the member %s runs an older version of Stayline (format 1), which cannot work beside this one (format %d): "+
+			"stop every node, then start them all with this version", old, codec.Version)
+	}
+	return nil
+}
+
+// askMembers counts the members that answer a question, and names one whose release does not know it.
+func (n *node) askMembers(ctx context.Context, members []cluster.Member, question probe.Method[struct{}, int]) (answered int, old ident.NodeName) {
 	ctx, cancel := context.WithTimeout(ctx, formatPatience)
 	defer cancel()
-	members := n.store.Members()
-	refusals := make([]error, len(members))
+	failures := make([]error, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
-		asking.Go(func() {
-			if _, err := askFormat.Call(ctx, n.store.Probe(), member.Endpoint, struct{}{}); errors.Is(err, probe.ErrUnknownMethod) {
-				refusals[i] = fmt.Errorf("the member %s runs an older version of Stayline (format 1), which cannot work beside this one (format %d): "+
-					"stop every node, then start them all with this version", member.Name, codec.Version)
-			}
-		})
+		asking.Go(func() { _, failures[i] = question.Call(ctx, n.store.Probe(), member.Endpoint, struct{}{}) })
 	}
 	asking.Wait()
-	return cmp.Or(refusals...)
+	for i, err := range failures {
+		if err == nil {
+			answered++
+		} else if errors.Is(err, probe.ErrUnknownMethod) {
+			old = cmp.Or(old, members[i].Name)
+		}
+	}
+	return answered, old
 }

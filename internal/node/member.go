@@ -53,6 +53,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 			n.time.Serve(mux)
 			keeping.Serve(mux)
 			serveFormat(mux)
+			serveLevel(mux)
 		},
 	})
 	if err != nil {

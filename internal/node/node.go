@@ -195,6 +195,9 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	if _, err := ledger.AwaitOpen(ctx, n.ledger); err != nil {
 		return err
 	}
+	if err := n.awaitOldestLevel(ctx); err != nil {
+		return err
+	}
 	group.Go(func() error { return n.deliver(ctx) })
 	group.Go(func() error { return n.readQueues(ctx) })
 	if n.shelf, err = marks.Listen(ctx, n.cfg.Endpoint, n.store.TLS(), n.log); err != nil {

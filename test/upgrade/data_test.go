@@ -89,7 +89,7 @@ func opensWhole(t *testing.T, release build) {
 
 	c.restart(current, c.all()...)
 	c.expect("after the upgrade", held, stored...)
-	c.run(current, "status --dir .", 0, release.level())
+	c.run(current, "status --dir .", 0, oldest)
 	c.run(current, "upgrade finish --dir .", 0, highest)
 	c.restart(current, c.all()...)
 	c.expect("at the new level", held, stored...)
@@ -99,4 +99,5 @@ func TestWhatTheFirstReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, fi
 func TestWhatTheSecondReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, second) }
 func TestWhatTheThirdReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, third) }
 func TestWhatTheFourthReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, fourth) }
+func TestWhatTheFifthReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, fifth) }
 func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) { opensWhole(t, previous) }

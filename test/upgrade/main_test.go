@@ -22,17 +22,13 @@ const (
 	second   build = "c33e5c9"
 	third    build = "fcf2955"
 	fourth   build = "80de31e"
-	previous build = "ca0c8924"
+	fifth    build = "ca0c8924"
+	previous build = "b9838188"
 	current  build = "current"
 )
 
-// highest is what the current build says of a cluster at its own level.
-var highest = fmt.Sprint("level ", level.Highest)
-
-// level is what the current build says of a cluster that the release has founded.
-func (b build) level() string {
-	return fmt.Sprint("level ", map[build]level.Level{fourth: level.One, previous: level.Two}[b])
-}
+// What the current build says of a cluster at its own level, and of one that a release has founded.
+var highest, oldest = fmt.Sprint("level ", level.Highest), fmt.Sprint("level ", level.Oldest)
 
 // currentVariable passes the checkout's program to a test that runs again in namespaces of its own.
 const currentVariable = "STAYLINE_UPGRADE_TO"
@@ -79,7 +75,7 @@ func TestMain(m *testing.M) {
 		defer os.RemoveAll(scratch)
 		_ = os.Setenv(currentVariable, filepath.Join(scratch, "stayline")) // The name is valid.
 		var making errgroup.Group
-		for _, b := range []build{first, second, third, fourth, previous, current} {
+		for _, b := range []build{first, second, third, fourth, fifth, previous, current} {
 			making.Go(func() error { return b.make(scratch) })
 		}
 		if err := making.Wait(); err != nil {

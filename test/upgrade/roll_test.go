@@ -26,11 +26,11 @@ func crash(id, at int) string {
 	return fmt.Sprintf("  - {id: c%d, at_s: %d, kind: machine_loss, target: oldest_server, for_s: 2, expect: survive}\n", id, at)
 }
 
-// roll has the lab judge calls through some steps. Each node runs the release, and the given builds at its next
+// roll has the lab judge calls through some steps. Each node runs the previous release, and the given builds at its next
 // starts. It returns the builds in the order in which they started, with "finished" where the level rose.
-func roll(t *testing.T, release build, builds string, steps ...step) string {
+func roll(t *testing.T, builds string, steps ...step) string {
 	t.Parallel()
-	release.need(t)
+	previous.need(t)
 	dir := nettest.MemoryDir(t)
 	scenario, err := os.ReadFile("testdata/roll.yaml")
 	nettest.Must(t, err)
@@ -43,7 +43,7 @@ func roll(t *testing.T, release build, builds string, steps ...step) string {
 	nettest.Must(t, err)
 	words := append(nettest.OwnCores(t), current.path(), "lab", "run", filepath.Join(dir, "roll.yaml"), "--binary", node)
 	lab := exec.CommandContext(t.Context(), words[0], words[1:]...)
-	lab.Env = append(os.Environ(), "TMPDIR="+dir, "OLD="+release.path(), "NEW="+current.path(), "BUILDS=old "+builds, "STARTS="+dir)
+	lab.Env = append(os.Environ(), "TMPDIR="+dir, "OLD="+previous.path(), "NEW="+current.path(), "BUILDS=old "+builds, "STARTS="+dir)
 	output, err := lab.CombinedOutput()
 	t.Logf("%s", output)
 	nettest.Must(t, err)
@@ -54,35 +54,21 @@ func roll(t *testing.T, release build, builds string, steps ...step) string {
 
 const thereAndBack = "old old old new new new old old old"
 
-// fromEach runs a test from each release that can run beside this one.
-func fromEach(t *testing.T, test func(t *testing.T, release build)) {
-	t.Parallel()
-	for _, release := range []build{third, fourth, previous} {
-		t.Run(string(release), func(t *testing.T) { test(t, release) })
-	}
-}
-
 func TestARollAndARollBackKeepEveryCall(t *testing.T) {
-	fromEach(t, func(t *testing.T, release build) {
-		if started := roll(t, release, "new old", drain, drain, drain, drain, drain, drain); started != thereAndBack {
-			t.Errorf("the starts were %s", started)
-		}
-	})
+	if started := roll(t, "new old", drain, drain, drain, drain, drain, drain); started != thereAndBack {
+		t.Errorf("the starts were %s", started)
+	}
 }
 
 // An old server dies beside none, one and two new ones, and then a new one beside two, one and none.
 func TestACrashAtEachStepOfARollAndARollBackKeepsEveryCall(t *testing.T) {
-	fromEach(t, func(t *testing.T, release build) {
-		if started := roll(t, release, "new old", crash, crash, crash, crash, crash, crash); started != thereAndBack {
-			t.Errorf("the starts were %s", started)
-		}
-	})
+	if started := roll(t, "new old", crash, crash, crash, crash, crash, crash); started != thereAndBack {
+		t.Errorf("the starts were %s", started)
+	}
 }
 
 func TestCallsOfTheOldReleaseOutliveTheFinishAndACrashAfterIt(t *testing.T) {
-	fromEach(t, func(t *testing.T, release build) {
-		if started := roll(t, release, "finishing new", drain, drain, drain, crash, drain); started != "old old old new new new finished new new" {
-			t.Errorf("the starts were %s", started)
-		}
-	})
+	if started := roll(t, "finishing new", drain, drain, drain, crash, drain); started != "old old old new new new finished new new" {
+		t.Errorf("the starts were %s", started)
+	}
 }

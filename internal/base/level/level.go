@@ -21,6 +21,8 @@ const (
 
 	// Highest is the highest that this build knows. A new cluster starts at it.
 	Highest Level = iota - 1
+	// Oldest is the lowest at which this build serves. Below it, a node only opens what earlier releases stored.
+	Oldest = Three
 )
 
 // Refusal says that something needs a higher level than the cluster has.

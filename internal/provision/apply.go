@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
@@ -158,21 +159,8 @@ func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.
 		return store.Op{Key: fmt.Sprintf("%s%016x", litterPrefix, change), Value: codec.Encode(litter{m.Version, chunks})}
 	}
 	txn := store.Txn{If: []store.Cond{{Key: manifestKey, Rev: base.rev}}}
-	ids, done := slices.Sorted(maps.Keys(fresh)), 0
-	for _, batch := range batches(ids, fresh) {
-		txn.Then = nil
-		if done == 0 {
-			txn.Then = []store.Op{noteLitter(ids)}
-		}
-		for _, id := range batch {
-			txn.Then = append(txn.Then, store.Op{Key: id.key(), Value: p.sealer.seal(id, fresh[id])})
-		}
-		if err := p.commit(ctx, txn); err != nil {
-			return err
-		}
-		if done += len(batch); options.Progress != nil {
-			options.Progress(done, len(ids))
-		}
+	if err := p.writeChunks(ctx, txn, fresh, noteLitter, options.Progress); err != nil {
+		return err
 	}
 	txn.Then = []store.Op{{Key: manifestKey, Value: codec.Encode(m)}, noteLitter(slices.Collect(maps.Values(replaced)))}
 	txn.Reads = []store.Query{{Key: manifestKey}}
@@ -188,6 +176,34 @@ func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.
 		return errOvertaken
 	}
 	return err
+}
+
+// writeChunks stores chunks under the conditions of txn. The first request lists them all as litter, so it goes alone.
+func (p *Provisioning) writeChunks(ctx context.Context, txn store.Txn, chunks map[chunkID]*table.Chunk, noteLitter func([]chunkID) store.Op, progress func(done, total int)) error {
+	ids := slices.Sorted(maps.Keys(chunks))
+	var mu sync.Mutex
+	done := 0
+	write := func(ctx context.Context, batch []chunkID, ops ...store.Op) error {
+		for _, id := range batch {
+			ops = append(ops, store.Op{Key: id.key(), Value: p.sealer.seal(id, chunks[id])})
+		}
+		if err := p.commit(ctx, store.Txn{If: txn.If, Then: ops}); err != nil || progress == nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		done += len(batch)
+		progress(done, len(ids))
+		return nil
+	}
+	all := batches(ids, chunks)
+	if len(all) == 0 {
+		return nil
+	}
+	if err := write(ctx, all[0], noteLitter(ids)); err != nil {
+		return err
+	}
+	return overlap(ctx, slices.Values(all[1:]), func(ctx context.Context, batch []chunkID) error { return write(ctx, batch) })
 }
 
 // batches divides chunks among requests. A chunk is as large as its largest thing, so their number alone bounds no request.

@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/keys"
 	"stayline/internal/provision/directory"
@@ -22,8 +24,27 @@ var versionGauge = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "stayline_provisioning_version", Help: "The version of the provisioning that this node uses.",
 })
 
-// chunksPerRequest keeps a request small enough not to delay the store's other work.
-const chunksPerRequest = 8
+const (
+	// chunksPerRequest keeps a request small enough not to delay the store's other work.
+	chunksPerRequest = 8
+	// requestsAtOnce hides most of the round trips between sites, and puts no more than 3 MB ahead of a fence.
+	requestsAtOnce = 4
+)
+
+// overlap makes a request for each batch, a few at a time, until one fails.
+func overlap(ctx context.Context, batches iter.Seq[[]chunkID], request func(context.Context, []chunkID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for batch := range batches {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return request(ctx, batch)
+		})
+	}
+	return group.Wait()
+}
 
 // Config is what New needs.
 type Config struct {
@@ -137,7 +158,7 @@ func (p *Provisioning) refresh(ctx context.Context) (*loaded, error) {
 		for i, id := range current.Chunks {
 			fetched[id] = current.snapshot.Table()[i]
 		}
-		chunks, err := p.fetch(ctx, m.Chunks, fetched)
+		chunks, err := p.fetch(ctx, m, fetched)
 		if errors.Is(err, errChunkGone) && m.Version != incomplete {
 			incomplete = m.Version // A newer version has replaced it meanwhile.
 			continue
@@ -149,28 +170,38 @@ func (p *Provisioning) refresh(ctx context.Context) (*loaded, error) {
 	}
 }
 
-func (p *Provisioning) fetch(ctx context.Context, ids []chunkID, fetched map[chunkID]*table.Chunk) (table.Table, error) {
-	missing := slices.DeleteFunc(slices.Clone(ids), func(id chunkID) bool { return fetched[id] != nil })
-	for batch := range slices.Chunk(missing, chunksPerRequest) {
-		var txn store.Txn
+// fetch reads from the nearest member that has the manifest, since a chunk never changes.
+func (p *Provisioning) fetch(ctx context.Context, m manifest, fetched map[chunkID]*table.Chunk) (table.Table, error) {
+	missing := slices.DeleteFunc(slices.Clone(m.Chunks), func(id chunkID) bool { return fetched[id] != nil })
+	var mu sync.Mutex
+	err := overlap(ctx, slices.Chunk(missing, chunksPerRequest), func(ctx context.Context, batch []chunkID) error {
+		txn := store.Txn{AtLeast: m.rev}
 		for _, id := range batch {
 			txn.Reads = append(txn.Reads, store.Query{Key: id.key()})
 		}
 		result, err := p.config.Store.Do(ctx, txn)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for i, page := range result.Pages {
 			if len(page.Entries) == 0 {
-				return nil, errChunkGone
+				return errChunkGone
 			}
-			if fetched[batch[i]], err = p.sealer.open(page.Entries[0]); err != nil {
-				return nil, err
+			chunk, err := p.sealer.open(page.Entries[0])
+			if err != nil {
+				return err
 			}
+			mu.Lock()
+			fetched[batch[i]] = chunk
+			mu.Unlock()
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	chunks := make(table.Table, len(ids))
-	for i, id := range ids {
+	chunks := make(table.Table, len(m.Chunks))
+	for i, id := range m.Chunks {
 		chunks[i] = fetched[id]
 	}
 	return chunks, nil

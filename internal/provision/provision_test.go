@@ -61,7 +61,19 @@ func stored(t *testing.T, client store.Client) []store.Entry {
 // meddler passes each write through a function.
 type meddler struct {
 	store.Client
-	write func(ctx context.Context, txn store.Txn) (store.Result, error)
+	write writer
+}
+
+type writer func(ctx context.Context, txn store.Txn) (store.Result, error)
+
+// oneByOne puts a change's writes in an order, so that they can be counted.
+func oneByOne(write writer) writer {
+	var mu sync.Mutex
+	return func(ctx context.Context, txn store.Txn) (store.Result, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		return write(ctx, txn)
+	}
 }
 
 func (m meddler) Do(ctx context.Context, txn store.Txn) (store.Result, error) {
@@ -98,12 +110,12 @@ func TestAWriterThatDiesAtAnyWriteLeavesAllOrNothing(t *testing.T) {
 	for survived := 0; ; survived++ {
 		client, writes := memory.New(), 0
 		apply(t, follow(t, client, nil), phones("old", 10, "x"))
-		dying := follow(t, meddler{client, func(ctx context.Context, txn store.Txn) (store.Result, error) {
+		dying := follow(t, meddler{client, oneByOne(func(ctx context.Context, txn store.Txn) (store.Result, error) {
 			if writes++; writes > survived {
 				return store.Result{}, errors.New("dead")
 			}
 			return client.Do(ctx, txn)
-		}}, nil)
+		})}, nil)
 		_, err := dying.Apply(t.Context(), phones("new", size, "x"), Options{})
 		heir := follow(t, client, nil)
 		if got := count(heir.Current(), "new"); err == nil && got != size || err != nil && got != 0 {

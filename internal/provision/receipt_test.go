@@ -18,7 +18,7 @@ func TestACopyThatWasGivenUpNeverUndoesALaterChange(t *testing.T) {
 		client := memory.New()
 		change, options, other := phones("a", size, "x"), Options{Request: "import"}, follow(t, client, nil)
 		writes := 0
-		first := follow(t, meddler{client, func(ctx context.Context, txn store.Txn) (store.Result, error) {
+		first := follow(t, meddler{client, oneByOne(func(ctx context.Context, txn store.Txn) (store.Result, error) {
 			if writes++; writes == cutAt {
 				if outcome, err := other.Apply(ctx, change, options); err != nil || outcome.Diff.Added != size+1 {
 					t.Errorf("the second copy: %+v, %v", outcome.Diff.Added, err)
@@ -26,7 +26,7 @@ func TestACopyThatWasGivenUpNeverUndoesALaterChange(t *testing.T) {
 				apply(t, other, directory.Change{Delete: []directory.Ref{gone}})
 			}
 			return client.Do(ctx, txn)
-		}}, nil)
+		})}, nil)
 		if _, err := first.Apply(t.Context(), change, options); err != nil {
 			t.Fatal(err)
 		}

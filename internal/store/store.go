@@ -61,7 +61,7 @@ type Txn struct {
 	Reads []Query
 	// Urgent work (fences and takeovers) goes ahead of the rest, and is never refused with ErrBusy.
 	Urgent bool
-	// AtLeast, in a Session's Txn with only Reads, lets any member answer that has reached this revision. That needs no
+	// AtLeast, in a Txn with only Reads, lets any member answer that has reached this revision. That needs no
 	// majority and no disk.
 	AtLeast Revision
 }

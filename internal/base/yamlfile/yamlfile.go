@@ -75,6 +75,7 @@ func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
 	}
 	text = tidy(text)
 	source := &Source{path: path, text: text}
+	suspect, commented := search(text, mayMisread, mayHide), search(text, poundKey)
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
@@ -82,13 +83,14 @@ func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
 	} else if err != nil {
 		return nil, source.explain(err, target)
 	}
-	if mayMisread.Match(text) || mayHide.Match(text) {
+	if suspect() {
 		if mistake := diagnose(source.root(), target); mistake != nil {
 			mistake.File = path
 			return nil, mistake
 		}
 	}
-	if at := poundKey.FindIndex(text); at != nil {
+	if commented() {
+		at := poundKey.FindIndex(text)
 		return nil, &Error{path, 1 + bytes.Count(text[:at[0]], []byte("\n")), `a # begins a comment; write the key as "#"`}
 	}
 	var next yaml.Node
@@ -110,7 +112,7 @@ func Marshal(value any) ([]byte, error) {
 	encoder := yaml.NewEncoder(&text)
 	encoder.SetIndent(2)
 	err := errors.Join(encoder.Encode(value), encoder.Close())
-	if written := (&Source{text: text.Bytes()}); err == nil && mayHide.Match(written.text) && quoteTypeset(written.root()) {
+	if written := (&Source{text: text.Bytes()}); err == nil && search(written.text, mayHide)() && quoteTypeset(written.root()) {
 		return Marshal(written.root())
 	}
 	return text.Bytes(), err

@@ -67,7 +67,7 @@ func TestEmergencyCallShowsANumberThatCanBeCalledBack(t *testing.T) {
 
 func TestPickupIsNoEmergencyCallUnlessItBeginsLikeACallerIDCode(t *testing.T) {
 	dir := build(t, directory.Tenant{
-		Phones: []directory.Phone{{Extension: "2112", Password: "secret"}, {Extension: "112", Password: "secret"}},
+		Phones: []directory.Phone{{Extension: "2112", Password: "secret"}},
 		Groups: []directory.Group{{Extension: "4911", Members: []directory.Destination{"100"}}},
 	})
 	for dialled, want := range map[string]bool{"*82112": true, "*84911": false, "*678911": true, "#31#8911": true, "*82911": true, "*67112": true} {

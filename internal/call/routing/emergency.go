@@ -114,12 +114,12 @@ func emergencyTarget(tenant string, emergency directory.Emergency) Target {
 }
 
 // prefixedEmergency finds an emergency number behind a habit, the plan's prefixes, or both: 9911, 1911, 9+1911.
-func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (directory.Emergency, bool) {
+func (p plan) prefixedEmergency(dir directory.Directory, tenant, dialled string) (directory.Emergency, bool) {
 	dialled = strings.TrimSuffix(strings.ReplaceAll(dialled, ",", ""), "#")
 	for i := max(0, len(dialled)-maxEmergencyDigits); i < len(dialled); i++ {
 		for _, prefix := range [...]string{"", p.national, "+", "+" + p.country, p.international + p.country} {
 			if before, cut := strings.CutSuffix(dialled[:i], prefix); cut && len(before) <= len("#31#99") && habit.MatchString(before) {
-				if emergency, ok := dir.Emergency(dialled[i:]); ok {
+				if emergency, ok := dir.Emergency(tenant, dialled[i:]); ok {
 					return emergency, true
 				}
 			}

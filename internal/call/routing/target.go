@@ -246,11 +246,12 @@ func (r router) scripted(tenant, name string) (Target, bool) {
 }
 
 func (r router) dial(tenant, dialled string) Target {
-	if emergency, ok := r.dir.Emergency(dialled); ok {
+	named, exists := r.extension(tenant, dialled)
+	if emergency, ok := r.dir.Emergency(tenant, dialled); ok && (!exists || emergency.Outranks(r.dir, tenant)) {
 		return emergencyTarget(tenant, emergency)
 	}
-	if target, exists := r.extension(tenant, dialled); exists {
-		return target
+	if exists {
+		return named
 	}
 	if code := strings.TrimSuffix(dialled, "#"); code == directory.OwnMailboxCode || code == directory.AnyMailboxCode {
 		if target, exists := r.extension(tenant, code); exists {
@@ -273,7 +274,7 @@ func (r router) dial(tenant, dialled string) Target {
 func (r router) dialPublic(tenant, dialled string) Target {
 	t, _ := r.dir.Tenant(tenant)
 	p := tenantPlan(t)
-	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok && !r.onlyPicksUp(tenant, p, dialled) {
+	if emergency, ok := p.prefixedEmergency(r.dir, tenant, dialled); ok && !r.onlyPicksUp(tenant, p, dialled) {
 		return emergencyTarget(tenant, emergency)
 	}
 	number, whole := p.e164(dialled)

@@ -46,8 +46,6 @@ func TestSurprisingChangesGetAWarning(t *testing.T) {
 	for _, step := range []struct{ request, body, warning string }{
 		{phones + "911", phone, "in an emergency reaches this extension"},
 		{phones + "*98", phone, "replaces any feature code"},
-		{"PUT /v1/emergency/112", `{"trunks":["main"]}`, ""},
-		{"PUT /v1/tenants/acme/groups/112", `{"members":["100"]}`, "calls the emergency service instead"},
 		{"POST /v1/imports/numbers?dry_run=true&move_numbers=true", "tenant,number,destination\nbeta,+12025550100,100\n", "from tenant acme to tenant beta: number +12025550100"},
 	} {
 		if status, _, answer := h.raw(h.client, step.request, step.body); status != http.StatusOK || !strings.Contains(answer, step.warning) {

@@ -81,9 +81,10 @@ func provisioningRoutes(r router, s *provisioningAPI) {
 			err := cmp.Or(agree(&route.Prefix, ref.Name), agree(&route.Tenant, ref.Tenant))
 			return directory.File{Routes: []directory.Route{route}}, err
 		}})
-	addCollection[TopLevel, putTopLevel[directory.Emergency], putTopLevel[mergePatch]](r, collection[directory.Emergency]{s, directory.KindEmergency, "emergency", operators, operators,
+	addCollection[MaybeInCountry, putMaybeInCountry[directory.Emergency], putMaybeInCountry[mergePatch]](r, collection[directory.Emergency]{s, directory.KindEmergency, "emergency", operators, operators,
 		func(ref directory.Ref, e directory.Emergency) (directory.File, error) {
-			err := agree(&e.Number, ref.Name)
+			named := directory.EmergencyOf(ref)
+			err := cmp.Or(agree(&e.Number, named.Number), agree(&e.Tenant, named.Tenant), agree(&e.CountryCode, named.CountryCode))
 			return directory.File{Emergency: []directory.Emergency{e}}, err
 		}})
 }
@@ -118,6 +119,16 @@ type MaybeInTenant struct {
 
 func (l MaybeInTenant) names() (tenant, name string) { return l.Tenant, l.Name }
 
+// MaybeInCountry is how a request names an emergency number.
+type MaybeInCountry struct {
+	MaybeInTenant
+	CountryCode string `query:"country_code"`
+}
+
+func (l MaybeInCountry) names() (tenant, name string) {
+	return l.Tenant, directory.Emergency{Number: l.Name, CountryCode: l.CountryCode}.Ref().Name
+}
+
 type locator interface{ names() (tenant, name string) }
 
 // The inputs of PUT and PATCH. A type parameter cannot be embedded, so there is one for each locator.
@@ -134,11 +145,16 @@ type (
 		MaybeInTenant
 		Body T
 	}
+	putMaybeInCountry[T any] struct {
+		MaybeInCountry
+		Body T
+	}
 )
 
-func (p putTopLevel[T]) thing() T      { return p.Body }
-func (p putInTenant[T]) thing() T      { return p.Body }
-func (p putMaybeInTenant[T]) thing() T { return p.Body }
+func (p putTopLevel[T]) thing() T       { return p.Body }
+func (p putInTenant[T]) thing() T       { return p.Body }
+func (p putMaybeInTenant[T]) thing() T  { return p.Body }
+func (p putMaybeInCountry[T]) thing() T { return p.Body }
 
 type withBody[T any] interface {
 	locator

@@ -58,7 +58,7 @@ func (e *edit) checkCallerIDs(next *Snapshot) {
 	}
 }
 
-// EmergencyWarnings names the first tenants whose phones have no caller ID for an emergency call.
+// EmergencyWarnings names the first tenants that lack an emergency number or a caller ID for it, or have an extension with its digits.
 func (s *Snapshot) EmergencyWarnings() []string {
 	return s.emergencyWarnings(func(string) bool { return true })
 }
@@ -67,6 +67,7 @@ func (s *Snapshot) emergencyWarnings(concerns func(tenant string) bool) (warning
 	if len(collect[Emergency](s, KindEmergency, "")) == 0 {
 		return nil
 	}
+	warnings = s.numberWarnings(concerns).Lines()
 	for ref := range s.Refs(KindTenant, "", "") {
 		if !concerns(ref.Name) {
 			continue
@@ -78,7 +79,7 @@ func (s *Snapshot) emergencyWarnings(concerns func(tenant string) bool) (warning
 			if phone.EmergencyCallerID != "" || phone.CallerID != "" || phone.HA1 == "" && phone.HA1SHA256 == "" {
 				continue
 			}
-			if len(warnings) == maxProblems {
+			if len(warnings) >= maxProblems {
 				return append(warnings, "more tenants have no caller ID for emergency calls")
 			}
 			shown := cmp.Or(s.Callback(ref.Name, phone.Extension), "only its extension, which cannot be called back")
@@ -106,6 +107,6 @@ func (s *Snapshot) warnings(change Change, base *Snapshot) []string {
 	for _, ref := range change.Delete {
 		named[base.Owner(ref)] = true
 	}
-	all := len(change.File.Emergency) > 0 || change.Prune
+	all := len(change.File.Emergency) > 0 || change.Prune || slices.ContainsFunc(change.Delete, func(ref Ref) bool { return ref.Kind == KindEmergency })
 	return s.emergencyWarnings(func(tenant string) bool { return all || named[tenant] })
 }

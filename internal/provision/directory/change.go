@@ -200,6 +200,7 @@ func (e *edit) checkSense(next *Snapshot, change Change) {
 		return
 	}
 	e.checkCallerIDs(next)
+	e.checkCaptures(next, change)
 	e.checkShortRoutes(next, change.File.Routes)
 	e.checkReplacedSounds(next, change.File)
 	touched := slices.Collect(maps.Keys(e.tenants))

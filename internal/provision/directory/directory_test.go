@@ -27,7 +27,7 @@ func sample() File {
 		},
 		Trunks:    []Trunk{{Name: "main", Host: "192.0.2.1", Username: "u", Password: "carrier", Register: true}, {Name: "spare", Host: "192.0.2.2:5080"}},
 		Routes:    []Route{{Prefix: "+", Trunks: []string{"main"}}, {Prefix: "+44", Trunks: []string{"spare"}}, {Prefix: "+4", Tenant: "beta", Trunks: []string{"main"}}},
-		Emergency: []Emergency{{"911", []string{"main"}}},
+		Emergency: []Emergency{{Number: "911", Trunks: []string{"main"}}},
 		Audio:     map[string]string{"tune": base64.StdEncoding.EncodeToString(slices.Repeat([]byte{1, 0, 255, 255}, 20000))},
 	}
 }

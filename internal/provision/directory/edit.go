@@ -59,10 +59,7 @@ func (e *edit) file(file File, prune bool) {
 		e.put(at, Ref{KindRoute, route.Tenant, route.Prefix}, codec.Encode(route))
 	}
 	for i, emergency := range file.Emergency {
-		at := place{"file.emergency", i}
-		e.match(at, "number", emergency.Number, dialled)
-		e.needsTrunks(at, KindEmergency, emergency.Trunks)
-		e.put(at, Ref{Kind: KindEmergency, Name: emergency.Number}, codec.Encode(emergency))
+		e.emergency(place{"file.emergency", i}, emergency)
 	}
 }
 
@@ -230,7 +227,7 @@ func (e *edit) delete(at place, ref Ref) {
 				e.remove(number)
 			}
 		}
-		for _, kind := range append([]Kind{KindRoute}, extensionKinds...) {
+		for _, kind := range append([]Kind{KindRoute, KindEmergency}, extensionKinds...) {
 			e.deleteAll(prefix(kind, ref.Name))
 		}
 	}

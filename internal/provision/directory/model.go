@@ -190,12 +190,6 @@ type Route struct {
 	Trunks []string `yaml:"trunks" json:"trunks"`
 }
 
-// Emergency is a number that matches, as dialled, before any other rule.
-type Emergency struct {
-	Number string   `yaml:"number" json:"number"`
-	Trunks []string `yaml:"trunks" json:"trunks"`
-}
-
 // Directory answers from one consistent version of the provisioning, without blocking.
 // Callers do not change what it returns. A returned Tenant has only its settings.
 type Directory interface {
@@ -231,7 +225,8 @@ type Directory interface {
 	Trunk(name string) (Trunk, bool)
 	Trunks() []Trunk // In order of name.
 	Route(tenant, e164 string) (Route, bool)
-	Emergency(dialled string) (Emergency, bool)
+	// Emergency returns the tenant's own emergency number, else its country's, else the one for all tenants.
+	Emergency(tenant, dialled string) (Emergency, bool)
 	// Music returns a tenant's music, greeting or prompt as 8 kHz mono samples; nil if there is none.
 	Music(name string) []int16
 	SoundLength(name string) time.Duration

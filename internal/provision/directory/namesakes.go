@@ -49,6 +49,10 @@ func (w without) Deletions(ref Ref) uint64 {
 	return w.dir.Deletions(Ref{ref.Kind, w.name(ref.Tenant), ref.Name})
 }
 
+func (w without) Emergency(tenant, dialled string) (Emergency, bool) {
+	return w.dir.Emergency(w.name(tenant), dialled)
+}
+
 func (w without) Mailbox(tenant, ext string) (Voicemail, bool) {
 	return w.dir.Mailbox(w.name(tenant), ext)
 }
@@ -76,10 +80,9 @@ func (w without) Number(e164 string) (tenant string, to Destination, ok bool) {
 	return row.Tenant, row.Destination, ours
 }
 
-func (w without) Trunk(name string) (Trunk, bool)            { return w.dir.Trunk(name) }
-func (w without) Trunks() []Trunk                            { return w.dir.Trunks() }
-func (w without) Emergency(dialled string) (Emergency, bool) { return w.dir.Emergency(dialled) }
-func (w without) Music(name string) []int16                  { return w.dir.Music(name) }
-func (w without) SoundLength(name string) time.Duration      { return w.dir.SoundLength(name) }
+func (w without) Trunk(name string) (Trunk, bool)       { return w.dir.Trunk(name) }
+func (w without) Trunks() []Trunk                       { return w.dir.Trunks() }
+func (w without) Music(name string) []int16             { return w.dir.Music(name) }
+func (w without) SoundLength(name string) time.Duration { return w.dir.SoundLength(name) }
 
 func (w without) IsShared() bool { return w.dir.IsShared() }

@@ -78,7 +78,7 @@ func (f File) each(visit func(item)) {
 		visit(item{place{"file.trunks", i}, Ref{Kind: KindTrunk, Name: trunk.Name}, trunk, func(to *File) { to.Trunks = append(to.Trunks, trunk) }})
 	}
 	for i, number := range f.Emergency {
-		visit(item{place{"file.emergency", i}, Ref{Kind: KindEmergency, Name: number.Number}, number, func(to *File) { to.Emergency = append(to.Emergency, number) }})
+		visit(item{place{"file.emergency", i}, number.Ref(), number, func(to *File) { to.Emergency = append(to.Emergency, number) }})
 	}
 	for i, route := range f.Routes {
 		visit(item{place{"file.routes", i}, Ref{KindRoute, route.Tenant, route.Prefix}, route, func(to *File) { to.Routes = append(to.Routes, route) }})

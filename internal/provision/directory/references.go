@@ -63,7 +63,11 @@ func (d Destination) target(tenant string) (Ref, bool) {
 
 // leads reports whether a reference finds something. Any extension, a mailbox code or an emergency number stands for a phone.
 func (s *Snapshot) leads(target Ref) bool {
-	return s.has(target) || target.isMailboxCode() || target.Kind == KindPhone && s.get(KindEmergency, "", target.Name) != nil
+	if s.has(target) || target.isMailboxCode() {
+		return true
+	}
+	_, listed := s.Emergency(target.Tenant, target.Name)
+	return listed && target.Kind == KindPhone
 }
 
 // has is leads without the codes and emergency numbers.
@@ -95,11 +99,16 @@ func (e *edit) checkReferences(next *Snapshot) {
 	if len(e.problems) > 0 {
 		return
 	}
-	// Only deletions, those of mailboxes too, and a change in whom a trunk serves, can break what the change does not name. "" stands for all tenants.
+	// Only deletions, those of mailboxes too, and a change in a tenant's country or in whom a trunk serves, can break what the change does not name. "" stands for all tenants.
 	affected := map[string]bool{}
 	for key, value := range e.writes {
 		if kind := Kind(key[0]); value == nil && (slices.Contains(extensionKinds, kind) || kind == KindTrunk || kind == KindEmergency) || e.closesMailbox(next, key) {
 			affected[refOf(key).Tenant] = true
+		}
+	}
+	for tenant := range e.tenants {
+		if was := e.base.countryCode(tenant); was != "" && was != next.countryCode(tenant) {
+			affected[tenant] = true
 		}
 	}
 	for _, trunk := range next.trunks {

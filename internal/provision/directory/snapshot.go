@@ -133,11 +133,6 @@ func (s *Snapshot) Route(tenant, e164 string) (Route, bool) {
 	return Route{}, false
 }
 
-// Emergency implements Directory.
-func (s *Snapshot) Emergency(dialled string) (Emergency, bool) {
-	return decode[Emergency](s.get(KindEmergency, "", dialled))
-}
-
 // Music implements Directory.
 func (s *Snapshot) Music(name string) []int16 {
 	if samples, played := s.music.Load(name); played {

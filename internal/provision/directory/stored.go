@@ -61,7 +61,7 @@ func (k *Kind) UnmarshalText(text []byte) error {
 	return fmt.Errorf("%q is not a kind of provisioned thing", text)
 }
 
-// Ref names one provisioned thing. Tenant is set for what has an extension, and a tenant's own routes.
+// Ref names one provisioned thing. Tenant is set for what has an extension, and a tenant's own routes and emergency numbers.
 type Ref struct {
 	Kind   Kind   `json:"kind"`
 	Tenant string `json:"tenant,omitempty"`

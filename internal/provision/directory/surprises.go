@@ -6,8 +6,6 @@ import (
 	"strings"
 )
 
-const americanEmergency = "911"
-
 // surprises returns what a change does that its author may have overlooked.
 func (e *edit) surprises(next *Snapshot) (warnings Remarks) {
 	var found [][2]string
@@ -37,9 +35,7 @@ func (e *edit) surprise(next *Snapshot, ref Ref) string {
 	}
 	switch {
 	case !slices.Contains(extensionKinds, ref.Kind) || e.base.holds(ref):
-	case next.get(KindEmergency, "", ref.Name) != nil:
-		return "whoever dials this extension calls the emergency service instead"
-	case ref.Name == americanEmergency && next.countryCode(ref.Tenant) == "1":
+	case ref.Name == americanEmergency && next.countryCode(ref.Tenant) == northAmerica:
 		return "whoever dials " + americanEmergency + " in an emergency reaches this extension instead"
 	case strings.HasPrefix(ref.Name, "*"):
 		return "an extension that begins with a star replaces any feature code with the same digits"

@@ -195,11 +195,22 @@ const routes = {
 const emergency = {
   ...topLevel("emergency", "emergency number", "number"),
   title: "Emergency numbers",
-  about: "An emergency number is matched as it is dialled, before every other rule.",
+  about: "An emergency number is matched as it is dialled, before every other rule. A tenant’s own wins over its country’s, and that over one for all tenants.",
   empty: "There are no emergency numbers yet, so nobody can make an emergency call.",
-  loses: (_, after) => !after && "No phone will be able to call it as an emergency number.",
-  columns: [trunksColumn],
-  parts: [{ fields: [{ path: "number", label: "Number", type: text("", "tel"), required: true, fixed: true, help: "Such as 911 or 112." }, trunksInOrder] }],
+  keys: ["number", "tenant", "country_code"],
+  query: (number) => ({ tenant: number.tenant ?? "", country_code: number.country_code ?? "" }),
+  loses: (before, after) => !after && (before.tenant || before.country_code
+    ? "Its tenants will not be able to call it as an emergency number, unless it is listed for them in another way."
+    : "No phone will be able to call it as an emergency number."),
+  columns: [["For", (number) => number.tenant ?? (number.country_code ? `Tenants in +${number.country_code}` : "All tenants")], trunksColumn],
+  parts: [{
+    fields: [
+      { path: "number", label: "Number", type: text("", "tel"), required: true, fixed: true, help: "Such as 911 or 112." },
+      { path: "tenant", label: "Only for the tenant", type: tenant("All tenants"), fixed: true },
+      { path: "country_code", label: "Only for the country code", type: text("All countries"), fixed: true, help: "Such as 44. Give a tenant or a country code, but not both." },
+      trunksInOrder,
+    ],
+  }],
 };
 
 export const kinds = [tenants, numbers, trunks, routes, emergency];

@@ -282,7 +282,11 @@ components:
     Emergency:
       additionalProperties: false
       properties:
+        country_code:
+          type: string
         number:
+          type: string
+        tenant:
           type: string
         trunks:
           items:
@@ -3469,9 +3473,19 @@ paths:
           name: conditional
           schema:
             type: boolean
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
         - in: path
           name: name
           required: true
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: country_code
           schema:
             type: string
       responses:
@@ -3494,9 +3508,19 @@ paths:
       description: Not for a tenant's token.
       operationId: get-v1-emergency-by-name
       parameters:
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
         - in: path
           name: name
           required: true
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: country_code
           schema:
             type: string
       responses:
@@ -3543,9 +3567,19 @@ paths:
           name: conditional
           schema:
             type: boolean
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
         - in: path
           name: name
           required: true
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: country_code
           schema:
             type: string
       requestBody:
@@ -3590,9 +3624,19 @@ paths:
           name: conditional
           schema:
             type: boolean
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
         - in: path
           name: name
           required: true
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: country_code
           schema:
             type: string
       requestBody:

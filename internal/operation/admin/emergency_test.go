@@ -8,6 +8,7 @@ import (
 
 func TestAnEmergencyNumberIsNamedWithItsTenantOrCountry(t *testing.T) {
 	h := newHarness(t)
+	h.upgraded()
 	const trunks = `{"trunks":["main"]}`
 	for _, step := range []struct {
 		request, body string

@@ -60,7 +60,9 @@ func TestAnExtensionThatCouldBeANumberIsNotDeletedWhileNamed(t *testing.T) {
 }
 
 func TestDeletingAnExtensionNeverSendsItsCallsToAnEmergencyNumber(t *testing.T) {
-	s, _ := with(t, built(t), tenantChange(Tenant{Name: "beta", Phones: []Phone{{Extension: "911", Password: "x"}}, Groups: []Group{{Extension: "2", Members: []Destination{"911"}}}}))
+	stored := tenantChange(Tenant{Name: "beta", Phones: []Phone{{Extension: "911", Password: "x"}}, Groups: []Group{{Extension: "2", Members: []Destination{"911"}}}})
+	stored.Restored = true // Only an earlier release accepted it.
+	s, _ := with(t, built(t), stored)
 	if _, _, err := s.With(Change{Delete: []Ref{{KindPhone, "beta", "911"}}}); err == nil || !strings.Contains(err.Error(), "still needs phone 911") {
 		t.Error(err)
 	}

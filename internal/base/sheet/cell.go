@@ -17,6 +17,8 @@ const (
 	day, year = `(?:0?[1-9]|[12]\d|3[01])`, `(?:19|20)\d\d`
 	// grouped has its thousands set off, and cents has the two decimals that money and percentages are given.
 	grouped, cents = `\d{1,3}(?:[,'’]\d{3})+`, `\d+[.,]\d\d`
+	// identifier names a variable, and secret is a word in the name of one that holds a secret.
+	identifier, secret = `[A-Za-z_][\w.-]+`, `(?:password|passwd|secret)`
 )
 
 var (
@@ -38,6 +40,13 @@ var (
 	unmet = regexp.MustCompile(`^(?:FALSE|FALSCH|FAUX|FALSO|ONWAAR)$`)
 	// withheld is what a database writes for an empty value, and a portal for one that it hides.
 	withheld = regexp.MustCompile(`^(?:NULL|null|(?i:[(<\[]null[)>\]])|\\N|NaN|[*•●]{3,})$`)
+	// variable is a value that its own system, or a template, would have filled in. A generated password may have any sign, so
+	// the forms with one sign at each end, or none, count only as a whole cell that is in capitals or names a secret.
+	variable = regexp.MustCompile(strings.Join([]string{
+		`(?:[$#%]\{|\{\$|\{\{|<%=?) *\.?` + identifier + `(?:[ :|(][^{}]*)?(?:\}|%>)`, `%%` + identifier + `%%`,
+		`^(?:%[A-Z_]{4,}%|\$\([A-Z_]{4,}\)|\$[A-Z]+(?:_[A-Z]+)+)$`,
+		`^(?i:\$(?:[a-z]+_)*` + secret + `|[<\[{%«][a-z_ -]*` + secret + `[a-z_ -]*[>\]}%»])$`,
+	}, "|"))
 	// truth is what else becomes of true and false, in whatever case they were typed.
 	truth = regexp.MustCompile(`^(?:TRUE|WAHR|VRAI|VERDADERO|VERO|VERDADEIRO|WAAR|True|False)$`)
 )
@@ -63,6 +72,8 @@ func tidy(cell string, column Column) (string, error) {
 		return "", fmt.Errorf("%s holds what a formula gives when it finds nothing; empty the cell, or write =\"…\" around it if it is right", column.Name)
 	case withheld.MatchString(tidied):
 		return "", fmt.Errorf("%s holds what an export writes for a missing or hidden value; empty the cell, or write =\"…\" around it if it is right", column.Name)
+	case kept == nil && variable.MatchString(tidied):
+		return "", fmt.Errorf("%s holds the name of a variable in place of its value; enter the value, empty the cell, or write =\"…\" around it if it is right", column.Name)
 	case truth.MatchString(tidied):
 		return "", fmt.Errorf("a spreadsheet has turned %s into a truth value; %s", column.Name, fix)
 	case quantity.MatchString(tidied):

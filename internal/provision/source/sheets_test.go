@@ -51,6 +51,8 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 		"1.23457e+11", "123456.0", `"1,234"`, "2-Jan", "Mar-25", "1/2/2027",
 		"05.Jan", "05. Mrz", "05-janv", "5-ene", "05/dez", "gen-25", "2024-01-05", "2024/1/5", "05.01.2024", "5-1-2024", "1月5日", "12:30:00", "1.001",
 		"0", "FALSE", "FALSCH", "FAUX", "TRUE", "True", "False", "WAHR", "VRAI", "VERDADERO", "NULL", "(null)", `\N`, "NaN", "********", "••••••",
+		"$${default_password}", "${SECRET}", "pw-${ext}1", "${PASSWORD:-x}", "${ENV(PW)}", "{$user_password}", "{{ password }}", "{{.Secret}}", "#{pw}", "<%= pw %>",
+		"%%extension_auth_pw%%", "%PASSWORD%", "$(SIP_PW)", "$SIP_PW", "$password", "<password>", "[your password here]", "{secret}", "«Password»",
 		"50.00%", `"5,50 %"`, "-1.20%", "1.50E-05", "-1.2E+11", `"1,234.50"`, "$100.00", `"$1,234"`, `"100,00 €"`,
 	} {
 		for column, row := range map[string]string{"password": "a,a.example,100," + damage + ",x", "auth_user": "a,a.example,100,x," + damage} {
@@ -62,6 +64,7 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 	for cell, want := range map[string]string{
 		`="#NUM!"`: "#NUM!", `"=""2-Jan"""`: "2-Jan", "#Summer!": "#Summer!", "#ABC123!": "#ABC123!", "5-Januar1": "5-Januar1", "2024-55-01": "2024-55-01", "Jan 12": "Jan 12", `="0"`: "0",
 		`="TRUE"`: "TRUE", "true": "true", "Vero": "Vero", "50%": "50%", "$100": "$100", "1e-5": "1e-5", "True1": "True1",
+		`="${SECRET}"`: "${SECRET}", "$ECRET": "$ECRET", "%aB3x%": "%aB3x%", "<k7Qz>": "<k7Qz>", "a${7}b": "a${7}b", "$$ecret{1}": "$$ecret{1}", "$password1": "$password1",
 	} {
 		if source, err := phones(heading + "a,a.example,100," + cell); err != nil || source.Change.Phones[0].Password != want {
 			t.Errorf("the password %s: %v", cell, err)

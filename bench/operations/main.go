@@ -112,7 +112,7 @@ func measure(ctx context.Context, cluster *localcluster.Cluster) error {
 		timeCommands(repeats, "status --json", "trace "+live, "records --id "+ended, "registrations --tenant t7", "calls --tenant t7",
 			"members list", "list tenants", "list numbers --tenant t7", "list trunks", "list routes", "list groups"),
 		timeCommands(1, "calls --json", "registrations --json", "list phones --json", "records --csv --tenant t7", "records --csv --tenant t7 --search 1001",
-			"records --json | wc -l > lines", "records --csv", "backup backup.file"),
+			"records --json | wc -l > lines", "records --csv", "backup --unencrypted backup.file"),
 		timeRequests(ctx, client,
 			"GET /readyz", "GET /metrics", "GET /v1/status", "GET /v1/tenants", "GET /v1/phones", "GET /v1/phones?tenant=t0&limit=5000", "GET /v1/phones?q=none",
 			"GET /v1/numbers?tenant=t7", "GET /v1/trunks", "GET /v1/tenants/t0/phones/1000", `PUT /v1/tenants/t0/phones/x# {"password":"p"}`, "DELETE /v1/tenants/t0/phones/x#",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,12 +12,20 @@ import (
 )
 
 func init() {
-	var withoutVoicemail bool
-	backupCommand(&cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, every call record and all voicemail"},
+	var withoutVoicemail, unencrypted bool
+	save := backupCommand(&cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, every call record and all voicemail"},
 		func(cmd *cobra.Command, client *api.Client, file backup.File) error {
 			summary, err := backup.Save(cmd.Context(), client, file, !withoutVoicemail, recordProgress(cmd))
 			return printSummary(cmd, "saved", summary, err)
-		}).Flags().BoolVar(&withoutVoicemail, "without-voicemail", false, "leave out messages, greetings and recordings")
+		})
+	save.Flags().BoolVar(&withoutVoicemail, "without-voicemail", false, "leave out messages, greetings and recordings")
+	save.Flags().BoolVar(&unencrypted, "unencrypted", false, "write a backup that needs no passphrase")
+	save.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("passphrase-file") == unencrypted {
+			return errors.New("a backup holds passwords, call records and voicemail, so give either --passphrase-file to encrypt it, or --unencrypted")
+		}
+		return nil
+	}
 
 	var recordsOnly bool
 	backupCommand(&cobra.Command{Use: "restore FILE", Short: "Load a backup into a new, empty cluster"},

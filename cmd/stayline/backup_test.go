@@ -70,7 +70,7 @@ func TestABackupOfMuchMusicAndLargeRecordsIsRestored(t *testing.T) {
 		return [sha256.Size]byte(sum.Sum(nil))
 	}
 	before, saved := contents(old), filepath.Join(old.folder, "saved")
-	old.run("backup "+saved+" --dir c", 0, fmt.Sprintf("saved %d tenants and %d records", tenants, calls))
+	old.run("backup --unencrypted "+saved+" --dir c", 0, fmt.Sprintf("saved %d tenants and %d records", tenants, calls))
 	stop()
 
 	fresh := newOperator(t)
@@ -145,4 +145,11 @@ func TestAnEncryptedBackupIsRestoredByItsPassphraseAlone(t *testing.T) {
 	fresh.run("restore "+saved+".cut"+with(right), 2, saved+".cut is")
 	fresh.run("restore "+saved+with(right), 0, "restored")
 	fresh.run("export --dir c", 0, "hush.example")
+}
+
+func TestABackupIsEncryptedUnlessTheOperatorSaysOtherwise(t *testing.T) {
+	o := newOperator(t)
+	for _, flags := range []string{"", " --unencrypted=false", " --unencrypted --passphrase-file passphrase"} {
+		o.run("backup saved --dir c"+flags, 2, "either --passphrase-file to encrypt it, or --unencrypted")
+	}
 }

@@ -64,7 +64,7 @@ func TestRecordingsAreKeptFromOtherTenantsAndAreInBackups(t *testing.T) {
 		}
 	}
 
-	f.run("backup saved --dir c", 0, "saved 2 recordings")
+	f.run("backup --unencrypted saved --dir c", 0, "saved 2 recordings")
 	fresh := newOperator(t)
 	defer upAlone(fresh)()
 	fresh.run("restore "+filepath.Join(f.folder, "saved")+" --dir c", 0, "restored 2 recordings")

@@ -42,7 +42,7 @@ func TestTheSecretChangesWhileTheClusterRuns(t *testing.T) {
 	restartAll()
 	o.run("list phones --dir c --token-file new.token", 0, "acme")
 	o.run("list phones --dir c --token-file old.token", 1, "another cluster")
-	o.run("backup saved --dir c", 0, "saved 1 tenants")
+	o.run("backup --unencrypted saved --dir c", 0, "saved 1 tenants")
 	stop()
 
 	for _, node := range o.state().Nodes {

@@ -43,7 +43,7 @@ func TestBackupAndRestore(t *testing.T) {
 		t.Fatal(err)
 	}
 	provisioning, listed := old.run("export --with-secrets --dir c", 0, "ha1"), old.run("records --json --dir c", 0, "")
-	old.run("backup saved --dir c", 0, "saved 1 tenants and 6000 records")
+	old.run("backup --unencrypted saved --dir c", 0, "saved 1 tenants and 6000 records")
 	old.run("restore saved --dir c", 1, "has the secret of the one that was backed up")
 	stop()
 	if info, err := os.Stat(filepath.Join(old.folder, "saved")); err != nil || info.Mode().Perm() != 0o600 {

@@ -49,7 +49,7 @@ func TestAnExtensionsNextHolderGetsAnEmptyMailbox(t *testing.T) {
 	expect(f.client(), "GET "+message, "", 200, `"former":true`)
 	expect(tenant, "PUT "+box+"/greeting", greeting, 204, "")
 
-	f.run("backup saved --dir c", 0, "")
+	f.run("backup --unencrypted saved --dir c", 0, "")
 	fresh := newOperator(t)
 	defer upAlone(fresh)()
 	fresh.run("restore "+filepath.Join(f.folder, "saved")+" --dir c", 0, "")

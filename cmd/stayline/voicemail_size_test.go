@@ -50,7 +50,7 @@ func TestVoicemailAtSize(t *testing.T) {
 	}
 	f.timed("stayline messages --json", func() { f.run("messages --json --dir c", 0, one.ID) })
 	f.timed("200 callers recording for 10 s", func() { f.recordAtOnce(200, 10) })
-	f.timed("a backup", func() { f.run("backup saved --dir c", 0, fmt.Sprintf("saved %d messages", count+200)) })
+	f.timed("a backup", func() { f.run("backup --unencrypted saved --dir c", 0, fmt.Sprintf("saved %d messages", count+200)) })
 	f.kill(2)
 	nettest.Must(t, os.RemoveAll(f.cluster.Nodes[2].DataDir))
 	f.timed("an empty disk catching up", func() {

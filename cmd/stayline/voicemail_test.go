@@ -285,7 +285,7 @@ func TestSoundGoesToS3AndIntoBackupsAndLeavesWithItsTenant(t *testing.T) {
 	greeting := f.useAPI()
 	f.await("a deleted message leaves S3, and a greeting comes", moved(3))
 	listed := f.run("messages --json --dir c", 0, "")
-	f.run("backup saved --dir c", 0, "saved 2 messages")
+	f.run("backup --unencrypted saved --dir c", 0, "saved 2 messages")
 
 	fresh := newOperator(t)
 	defer upAlone(fresh)()

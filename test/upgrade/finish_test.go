@@ -32,7 +32,7 @@ func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 		return
 	}
 	fresh := found(t, current, "--net", "127.79.0.0/16")
-	fresh.run(current, "backup saved --dir .", 0, "")
+	fresh.run(current, "backup --unencrypted saved --dir .", 0, "")
 	fresh.kill(fresh.all()...)
 	restore := "restore --dir . " + filepath.Join(fresh.files.Dir, "saved")
 

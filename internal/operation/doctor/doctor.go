@@ -56,6 +56,7 @@ func Examine(ctx context.Context, configFile string, node config.Node, client *a
 	free := e.ports()
 	e.openFiles()
 	e.disk()
+	e.encryption(blockDevices)
 	e.roundTrips(ctx, e.nodes(ctx, client))
 	if node.Server {
 		e.kernelGate(free)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -52,12 +51,12 @@ func (e *exam) disk() {
 	if !e.node.Member {
 		return
 	}
-	folder := e.node.DataDir
+	folder := existingAbove(e.node.DataDir)
 	var space unix.Statfs_t
-	for errors.Is(unix.Statfs(folder, &space), unix.ENOENT) && folder != filepath.Dir(folder) {
-		folder = filepath.Dir(folder) // The node makes its folder when it starts.
-	}
 	times, err := timeSyncs(folder)
+	if err == nil {
+		err = unix.Statfs(folder, &space)
+	}
 	if err != nil {
 		e.note(Failure, check, "%v; run as root or as the node's user, or mend data_dir", err)
 		return

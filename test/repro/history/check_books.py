@@ -24,7 +24,7 @@ def gather(f: kit.Farm, out: Path) -> None:
     """Kills every node, since a running member locks its archive."""
     ends = sorted(r["ended_at"] for r in f.rows("records"))
     middle = ends[len(ends) // 2]
-    f.ask("backup", backup := f.folder / "backup")
+    f.ask("backup", "--unencrypted", backup := f.folder / "backup")
     books = {"middle": middle, "lists": {node: f.rows("records", node) for node in f.nodes}, "csv": f.ask("records", "--csv"),
              "halves": [[json.loads(line)["id"] for line in f.ask("records", "--json", flag, middle).splitlines()] for flag in ("--until", "--since")]}
     text = gzip.decompress(backup.read_bytes()).decode()

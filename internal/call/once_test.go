@@ -3,6 +3,7 @@ package call_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net/netip"
 	"testing"
 	"time"
@@ -141,6 +142,14 @@ func TestInviteOfACallThatIsOverGets503(t *testing.T) {
 	answers := call.Stray(newWorld(t, none, -1).view, request(t, "INVITE", "100", "", "text/plain", ""), sip.Flow{})
 	if len(answers) != 1 || !bytes.HasPrefix(answers[0].Data, []byte("SIP/2.0 503")) {
 		t.Errorf("it gets %v", answers)
+	}
+}
+
+func TestTheByeForAStrayAnswerIsAheadOfAllThatItsDialogCanHaveSent(t *testing.T) {
+	answer := sipgo.NewResponseFromRequest(request(t, "INVITE", "100", ";tag=b", "text/plain", ""), sipgo.StatusOK, "OK", nil)
+	sent := call.Stray(newWorld(t, none, -1).view, answer, sip.Flow{})
+	if bye := sent[len(sent)-1].Label(); bye.Method != sipgo.BYE || bye.Seq != math.MaxInt32 {
+		t.Errorf("its last request is %+v", bye)
 	}
 }
 

@@ -36,7 +36,7 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	w := j.world
 	j.acted(in)
 	m, err := ua.Parse(packet.Data, packet.Flow.Local, nil)
-	if err != nil || m.Status != 0 || m.Method == "ACK" || m.Method == "CANCEL" || packet.Call == "" && m.Method != "REGISTER" {
+	if err != nil || m.Status != 0 || m.Method == "ACK" || m.Method == "CANCEL" || packet.Call == "" && m.Method != "REGISTER" && m.Method != "BYE" {
 		return
 	}
 	key := m.SIPCallID + " " + m.FromTag
@@ -58,10 +58,10 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	request := m.Branch + m.Method + string(m.Body())
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
-	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
-	case m.Method == "BYE" && d.ended: // A stateless answer to a stray response cannot know of the first.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
+	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
+	case m.Method == "BYE" && d.ended: // A stateless answer to a stray response cannot know of the first.
 	case m.Method == "INVITE" && m.ToTag == "": // It is in no dialog.
 	case m.Sequence < d.highest && !j.taken[transaction(m)]:
 		w.fail("%v sends %s with CSeq %d, after CSeq %d", in, m.Method, m.Sequence, d.highest)

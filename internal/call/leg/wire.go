@@ -1,11 +1,13 @@
 package leg
 
 import (
+	"math"
 	"math/rand/v2"
 	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
@@ -126,7 +128,8 @@ func (w wire) contact() txn.Fields {
 
 // Stray returns what to send for a message of a dialog that is over: for a response to an INVITE, whatever
 // ends the dialog at the other side too (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests. A first
-// INVITE gets 503, since it may be a proxy's second try, which 481 would make its last.
+// INVITE gets 503, since it may be a proxy's second try, which 481 would make its last. Nobody knows
+// any more which numbers the dialog has used, so its BYE has the highest CSeq that there is.
 func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
 	t := Turn{View: view}
 	switch m := m.(type) {
@@ -143,7 +146,7 @@ func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
 		}
 	case *sipgo.Response:
 		if m.CSeq().MethodName == sipgo.INVITE {
-			t.dismiss(m, flow, func() uint32 { return m.CSeq().SeqNo + 1 })
+			t.dismiss(m, flow, func() uint32 { return ident.MaxEpoch.Sequence(math.MaxUint16) })
 		}
 	}
 	return t.Messages

@@ -32,6 +32,7 @@ type end struct {
 	*trace.End
 	paths    []timed[trace.Path]
 	requests []timed[trace.Request]
+	replies  []timed[trace.Reply]
 	gaps     []*trace.Gap
 }
 
@@ -107,6 +108,9 @@ func (j *judge) readCalls() {
 		case event.Request != nil && ends[event.Request.End] != nil:
 			e := ends[event.Request.End]
 			e.requests = append(e.requests, timed[trace.Request]{event.At, event.Request})
+		case event.Reply != nil && ends[event.Reply.End] != nil:
+			e := ends[event.Reply.End]
+			e.replies = append(e.replies, timed[trace.Reply]{event.At, event.Reply})
 		case event.Gap != nil && ends[event.Gap.End] != nil:
 			e := ends[event.Gap.End]
 			e.gaps = append(e.gaps, event.Gap)

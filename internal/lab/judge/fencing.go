@@ -20,8 +20,13 @@ func (j *judge) judgeStaleActions() {
 	for _, c := range j.calls {
 		for _, e := range c.ends {
 			for _, r := range e.requests {
-				if accepted(r.event.Status) && (r.event.Stale || j.replaced(c, r)) {
+				if accepted(r.event.Status) && (r.event.Stale || j.replaced(c, epochOf(r.event.CSeq), r.at)) {
 					j.count(scenario.StaleActionsAccepted, "%v, %v: obeyed %s with CSeq %#x at %v", c, e, r.event.Method, r.event.CSeq, r.at)
+				}
+			}
+			for _, r := range e.replies {
+				if j.replaced(c, ident.Epoch(r.event.Epoch), r.at) {
+					j.count(scenario.StaleActionsAccepted, "%v, %v: took epoch %d's reply (%s, status %d) at %v", c, e, r.event.Epoch, r.event.Method, r.event.Status, r.at)
 				}
 			}
 		}
@@ -40,11 +45,11 @@ func (j *judge) judgeStaleActions() {
 	}
 }
 
-// replaced reports whether the request's epoch had been taken over when it came. That shows a stale request
+// replaced reports whether a message's epoch had been taken over when it came. That shows a stale message
 // also to an end that was left alone, and so has seen no higher CSeq.
-func (j *judge) replaced(c *call, r timed[trace.Request]) bool {
+func (j *judge) replaced(c *call, epoch ident.Epoch, at trace.Time) bool {
 	return !c.Joined && slices.ContainsFunc(c.owners, func(t tenure) bool {
-		return t.takenFrom != 0 && t.epoch > epochOf(r.event.CSeq) && t.from.Add(j.signalLate) < r.at
+		return t.takenFrom != 0 && t.epoch > epoch && t.from.Add(j.signalLate) < at
 	})
 }
 

@@ -84,6 +84,14 @@ var broken = []doctored{
 		y.change(12.1, judge.Change{Address: &judge.Holding{IP: ip(9), Holder: 2, Epoch: 2}})
 		y.leftOver("tls", 9, 12.2)
 	}},
+	{"old owner's response", scenario.StaleActionsAccepted, func(y *story) {
+		y.log(10, trace.Event{Reply: &trace.Reply{End: localEnd, Method: "INVITE", Status: 200, Epoch: 1}})
+		y.log(12, trace.Event{Reply: &trace.Reply{End: localEnd, Method: "INVITE", Status: 200, Epoch: 1}})
+	}},
+	{"old owner's ACK", scenario.StaleActionsAccepted, func(y *story) {
+		y.log(12, trace.Event{Reply: &trace.Reply{End: movedEnd, Method: "ACK", Epoch: 1}})
+		y.log(12, trace.Event{Reply: &trace.Reply{End: movedEnd, Method: "ACK", Epoch: 2}})
+	}},
 	{"stale audio", scenario.StaleActionsAccepted, func(y *story) {
 		y.log(12, trace.Event{OddAudio: &trace.OddAudio{End: movedEnd, Kind: trace.StaleAudio}})
 	}},

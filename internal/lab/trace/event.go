@@ -35,6 +35,7 @@ type Event struct {
 	End          *End          `json:"end,omitempty"`
 	Path         *Path         `json:"path,omitempty"`
 	Request      *Request      `json:"request,omitempty"`
+	Reply        *Reply        `json:"reply,omitempty"`
 	Action       *Action       `json:"action,omitempty"`
 	Entry        *Entry        `json:"entry,omitempty"`
 	DialogError  *DialogError  `json:"dialog_error,omitempty"`
@@ -195,6 +196,14 @@ type Request struct {
 	Direction  string         `json:"direction,omitempty"`
 	// Prompted says that the call was being held, resumed, refreshed or transferred, which explains a re-INVITE.
 	Prompted bool `json:"prompted,omitempty"`
+}
+
+// Reply is a response or an ACK that an end got, and the epoch of the owner that sent it.
+type Reply struct {
+	End    EndID  `json:"end"`
+	Method string `json:"method"`
+	Status int    `json:"status,omitempty"` // 0 for an ACK.
+	Epoch  uint32 `json:"epoch"`
 }
 
 // Action is something that an end did during its call, logged when the result is known.

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/sip"
 )
 
 // flushTime is how long a request waits for an earlier one's holder. The link to that may be the reason for the new way.
@@ -134,10 +135,19 @@ func (o *Owner) flushed(c *hosted, l *lane) {
 	}
 }
 
+// signReply names the owner's epoch in a response or an ACK. Any other message has it in its CSeq.
+func signReply(data []byte, epoch ident.Epoch) []byte {
+	end := bytes.Index(data, []byte("\r\n\r\n"))
+	if epoch == 0 || end < 0 || !bytes.HasPrefix(data, []byte("SIP/2.0 ")) && !bytes.HasPrefix(data, []byte("ACK ")) {
+		return data
+	}
+	return slices.Concat(data[:end], sip.AppendNumber(nil, "\r\nOwner-Epoch: ", epoch), data[end:])
+}
+
 func (o *Owner) send(c *hosted, message call.Message) {
 	packet := message.Packet
 	if packet.Call = c.id; packet.Tagged == c.id {
-		packet.Tagged = ""
+		packet.Tagged, packet.Data = "", signReply(packet.Data, c.epoch)
 	}
 	if o.Trace != nil {
 		o.Trace(c.id, max(c.epoch, 1), o.Now(), packet.Flow, true, packet.Data)

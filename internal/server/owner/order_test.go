@@ -56,6 +56,17 @@ func (h *twoHolders) request(text string, leg call.LegID, from netip.Addr) {
 	h.sendToEnd(h.call, call.Message{Packet: packet, Leg: leg, Repeated: leg != 0})
 }
 
+func TestResponsesAndAcksNameTheirOwnersEpoch(t *testing.T) {
+	for line, header := range map[string]string{"SIP/2.0 200 OK": "\r\nOwner-Epoch: 3", "ACK sip:a SIP/2.0": "\r\nOwner-Epoch: 3", "BYE sip:a SIP/2.0": ""} {
+		h := newTwoHolders()
+		h.call.epoch = 3
+		packet := sip.Packet{Flow: sip.Flow{Local: netip.AddrPortFrom(first, 5060)}, Data: []byte(line + "\r\n\r\nbody\r\n\r\n"), Tagged: h.call.id}
+		if h.send(h.call, call.Message{Packet: packet}); h.sent[0] != line+header+"\r\n\r\nbody\r\n\r\n" {
+			t.Errorf("it sends %q", h.sent)
+		}
+	}
+}
+
 func TestRequestWaitsForTheHolderOfTheOneBeforeIt(t *testing.T) {
 	for name, answers := range map[string]bool{"it answers": true, "it cannot be reached": false} {
 		t.Run(name, func(t *testing.T) {

@@ -51,8 +51,7 @@ type Mark struct {
 	Earlier []uint32 `cbor:"161,keyasint,omitempty" level:"3"`
 	// Queue is in a last mark alone. It follows the unacknowledged bytes, and nothing of it has left.
 	Queue []Waiting `cbor:"162,keyasint,omitempty" level:"3"`
-	// Replied are those of Calls that have only responses and ACKs there.
-	Replied []ident.CallID `cbor:"163,keyasint,omitempty" level:"3"`
+	// Key 163 is taken: builds of level 3 send it.
 }
 
 // Waiting is a Message that the next holder seals and sends.
@@ -130,11 +129,10 @@ func (m *Machine) Mark(now clock.Boot) (mark Mark, made bool) {
 		return mark, false
 	}
 	m.marks.made, m.marks.stale = true, false
-	owed := m.out.unacknowledged()
 	mark = Mark{
 		TCP: m.tcp.At(m.tcp.Next, m.tcp.Unacknowledged).After(now.Sub(m.opened)), TLS: m.tls, Unread: m.in.unread, WebSocket: m.in.frames,
 		Stored: m.standing == Bound, Kept: m.standing != Stranger, Urge: m.marks.urge,
-		Calls: callsOf(owed), Replied: onlyReplied(owed), Replaced: m.watch.replaced || m.spared(),
+		Calls: callsOf(m.out.unacknowledged()), Replaced: m.watch.replaced || m.spared(),
 		Quiet: now.Sub(m.in.heard), HoldsBack: m.held.peer == doubtful || m.held.peer == stalled, Earlier: m.marks.before(m.tcp.Next.Receive),
 	}
 	m.in.expire(now)
@@ -194,11 +192,7 @@ func (m *Machine) Adopt(now clock.Boot, mark Mark, age time.Duration) {
 	if len(mark.TCP.Unacknowledged) > 0 {
 		owed := flight{end: mark.TCP.Next.Send}
 		for _, call := range mark.Calls {
-			standIn := Message{Packet: sip.Packet{Flow: mark.Flow, Call: call}}
-			if slices.Contains(mark.Replied, call) {
-				standIn.Label.Method = sipgo.ACK
-			}
-			owed.messages = append(owed.messages, standIn)
+			owed.messages = append(owed.messages, Message{Packet: sip.Packet{Flow: mark.Flow, Call: call}})
 		}
 		m.out.flights = []flight{owed}
 	}

@@ -181,20 +181,6 @@ func (m *Machine) Undelivered() []ident.CallID {
 	return callsOf(append(m.out.unacknowledged(), m.out.unstaged()...))
 }
 
-// Commands reports whether the peer may lack a request of the call that it would act on. A response or an ACK tells only of
-// what is saved, and any owner of the call would send the same.
-func (m *Machine) Commands(call ident.CallID) bool {
-	return slices.ContainsFunc(append(m.out.unacknowledged(), m.out.unstaged()...), func(message Message) bool { return message.Call == call && !message.replies() })
-}
-
-func (m Message) replies() bool { return m.Label.Status != 0 || m.Label.Requests(sipgo.ACK) }
-
-// onlyReplied returns the calls all of whose messages are replies.
-func onlyReplied(messages []Message) []ident.CallID {
-	commanded := callsOf(slices.DeleteFunc(slices.Clone(messages), Message.replies))
-	return slices.DeleteFunc(callsOf(messages), func(call ident.CallID) bool { return slices.Contains(commanded, call) })
-}
-
 func callsOf(messages []Message) (calls []ident.CallID) {
 	for _, message := range messages {
 		if message.Call != "" {

@@ -38,7 +38,7 @@ func (m *marker) mark(next func(clock.Boot) (connection.Mark, bool)) (wait func(
 		c.wire.pace()
 	}
 	if now := c.site.t.cfg.Level; now != nil && now() < level.Three {
-		mark.Earlier, mark.Queue, mark.Replied = nil, nil, nil
+		mark.Earlier, mark.Queue = nil, nil
 	}
 	mark.Flow, mark.Epoch, mark.Name = c.flow, c.site.epoch, c.name
 	confirmed, covers := c.site.backup.Put(marks.Mark{Connection: m.id, Rank: int64(mark.Urge), Data: mark.Encode()}), mark.TCP.Next

@@ -16,8 +16,8 @@ import (
 const claimLimit = 4 * time.Second
 
 // Undelivered calls done with those of a lost owner's calls that have messages, queued or inherited, which a peer at the
-// address has not acknowledged. That lasts until a call has been asked about for claimLimit, in which the delay was the peer's or the
-// address could not be drawn. A reply may then follow the claim. A request can be withdrawn only with its connection, which is reset.
+// address has not acknowledged. Such a message can be withdrawn only with its connection, so that is reset once it has
+// been asked about for claimLimit, in which the delay was the peer's or the address could not be drawn.
 // Undelivered waits for the last holder's marks. It never calls done for an address that
 // is not held, or is leaving.
 func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(calls map[ident.CallID]bool)) {
@@ -39,11 +39,7 @@ func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(call
 					continue
 				}
 				stuck := s.stranded() || s.reaches() && c.isOpen() && !ask(c, (*connection.Machine).AwaitsBackup)
-				overdue := stuck && s.claims.waited(call, time.Now()) >= claimLimit
-				if overdue && !ask(c, func(m *connection.Machine) bool { return m.Commands(call) }) {
-					continue
-				}
-				if calls[call] = true; overdue {
+				if calls[call] = true; stuck && s.claims.waited(call, time.Now()) >= claimLimit {
 					t.cfg.Log.Info("resetting a connection that holds a lost owner's message", "remote", c.flow.Remote, "call", call)
 					c.end(connection.Abandoned)
 				}

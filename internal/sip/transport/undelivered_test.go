@@ -69,7 +69,7 @@ func TestAClaimResetsNoConnectionThatOnlyWaitsForItsBackup(t *testing.T) {
 	})
 }
 
-func TestAPhoneThatLacksOnlyRepliesKeepsItsConnectionThroughAClaim(t *testing.T) {
+func TestNoReplyOfALostOwnerFollowsTheClaim(t *testing.T) {
 	withPhone(t, func(r *crashRig, p *crashPhone) {
 		commanded := r.newPhone("commanded", nil)
 		commanded.sendOld(everything)
@@ -86,10 +86,10 @@ func TestAPhoneThatLacksOnlyRepliesKeepsItsConnectionThroughAClaim(t *testing.T)
 		}
 		r.path.lose(p.port, nil)
 		r.path.lose(commanded.port, nil)
-		p.want("202 Accepted")
-		p.want("ACK")
-		commanded.send(ping)
-		commanded.wantReset()
+		for _, phone := range []*crashPhone{p, commanded} {
+			phone.send(ping)
+			phone.wantReset()
+		}
 	})
 }
 

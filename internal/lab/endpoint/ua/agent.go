@@ -117,6 +117,9 @@ type Agent struct {
 	clients map[string]*client
 	servers map[string]*server
 	legs    map[string]*Leg // By local tag.
+	// ended has the dialogs that ended lately, and endedTags their keys, oldest first.
+	ended     map[string]*numbering
+	endedTags []string
 }
 
 // Receive takes a datagram or a framed message. What is not SIP, such as a keep-alive, is ignored.
@@ -136,6 +139,7 @@ func (a *Agent) Handle(m *Message) {
 			if leg := a.legs[m.FromTag]; leg != nil {
 				leg.hear(m.Flow)
 			}
+			a.noteReply(m, m.FromTag)
 			c.receive(m)
 		}
 		return
@@ -149,6 +153,7 @@ func (a *Agent) Handle(m *Message) {
 	}
 	invite := a.servers[m.Branch+"INVITE"]
 	if m.Method == "ACK" {
+		a.noteReply(m, m.ToTag)
 		if invite != nil && invite.status >= 300 {
 			invite.stopRepeating()
 		} else if leg != nil {
@@ -156,7 +161,7 @@ func (a *Agent) Handle(m *Message) {
 		}
 		return
 	}
-	if m.Method == string(sip.OPTIONS) && a.Quirks.IgnoresOptions {
+	if a.noteRequest(m); m.Method == string(sip.OPTIONS) && a.Quirks.IgnoresOptions {
 		return
 	}
 	s, repeated := a.serve(m)
@@ -250,9 +255,9 @@ func (a *Agent) contactURI(flow Flow) string {
 }
 
 // put adds to a map that is made on first use, since most agents are idle.
-func put[V any](m *map[string]V, key string, value V) {
+func put[K comparable, V any](m *map[K]V, key K, value V) {
 	if *m == nil {
-		*m = map[string]V{}
+		*m = map[K]V{}
 	}
 	(*m)[key] = value
 }

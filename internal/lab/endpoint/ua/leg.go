@@ -54,6 +54,8 @@ type Leg struct {
 	flow                Flow
 	sequence            uint32
 	remoteSequence      int64 // -1 until the cluster has sent a request.
+	numbering           *numbering
+	numbered            string // The local tag that numbering is for.
 
 	session  session
 	timer    sessionTimer
@@ -283,6 +285,7 @@ func (l *Leg) Drop(cause trace.Cause) {
 	if l.Ended == 0 {
 		l.Ended = l.agent.World.Now()
 	}
+	l.agent.remember(l.localTag)
 	delete(l.agent.legs, l.localTag)
 	l.stopAckWait()
 	l.timer.stop()

@@ -120,6 +120,33 @@ func TestStaleBye(t *testing.T) {
 	}
 }
 
+func TestAReusedCSeqCountsEvenAfterTheDialog(t *testing.T) {
+	play(t, scenario.Quirks{}, func(s *script) {
+		s.request("ACK", 100, oldServer, "")
+		s.request("INFO", 101, oldServer, "")
+		s.request("BYE", 102, oldServer, "")
+		s.request("BYE", 103, oldServer, "")
+		s.expect("errors", s.errors, []string{})
+		s.request("BYE", 101, oldServer, "")
+		s.expect("errors", s.errors, []string{"cseq_reused"})
+	})
+}
+
+func TestResponsesAndAcksAreLoggedWithTheirEpochs(t *testing.T) {
+	play(t, scenario.Quirks{}, func(s *script) {
+		var replies []trace.Reply
+		s.agent.World.Log = func(e trace.Event) {
+			if e.Reply != nil {
+				replies = append(replies, *e.Reply)
+			}
+		}
+		s.request("ACK", 100, oldServer, "", "Owner-Epoch: 1")
+		s.leg.HangUp(trace.HungUp)
+		s.agent.Receive(Response(s.sent[len(s.sent)-1], 200, "", "", "Owner-Epoch: 2"), newServer, s)
+		s.expect("replies", replies, []trace.Reply{{End: s.leg.ID, Method: "ACK", Epoch: 1}, {End: s.leg.ID, Method: "BYE", Status: 200, Epoch: 2}})
+	})
+}
+
 func TestSDPVersions(t *testing.T) {
 	for sdp, errors := range map[string][]string{
 		offer(5, "127.0.0.2"): nil, offer(70000, "127.0.0.3"): nil,

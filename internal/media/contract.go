@@ -23,7 +23,7 @@ type Spec struct {
 	// Direct says that Remote is on a service address. If an anchor there names this one in turn, each is the other's end.
 	Direct bool `cbor:"140,keyasint,omitempty" level:"1"`
 	// SignalIP is where the end's signalling comes from, and Aliases are further addresses of a host that its SDP names.
-	// Only these and Remote's IP may be latched.
+	// These and Remote's IP are latched before any other.
 	SignalIP netip.Addr             `cbor:"7,keyasint"`
 	Aliases  [MaxAliases]netip.Addr `cbor:"141,keyasint,omitzero" level:"1"`
 	// Learnt is the last one reported, for a new holder. An anchor that knows better ignores it.
@@ -71,15 +71,15 @@ type Spec struct {
 	Translated Translated `cbor:"210,keyasint,omitempty" level:"3"`
 }
 
-// Translated says which packets may be an end's although its signalling does not have their IP address. An end that signals over IPv6
-// and names a private IPv4 address for its audio does not show the address that its NAT gives that.
+// Translated says how readily a stream is taken for an end's although its signalling does not have that IP address, as behind
+// a NAT with several.
 type Translated uint8
 
 // The values are stored.
 const (
-	Untranslated Translated = iota
-	FromSamePort            // They come from the port in its SDP, which a stranger does not know.
-	FromAnyPort             // For an end that has a key, and for an emergency call, which must be heard above all.
+	Untranslated Translated = iota // Never.
+	FromSamePort                   // At once from the port in its SDP. From another, once the end has had time to speak.
+	FromAnyPort                    // At once.
 )
 
 // MaxAliases bounds a Spec's Aliases.
@@ -228,6 +228,8 @@ type Report struct {
 	Reception   Reception `cbor:"140,keyasint,omitzero" level:"1"`
 	// SinceKey is how long before At a key was last down, if the anchor collects keys and has had one.
 	SinceKey time.Duration `cbor:"210,keyasint,omitempty" level:"3"`
+	// Unfound is for how long there has been audio for the end, and no address at which to send it.
+	Unfound time.Duration `cbor:"230,keyasint,omitempty" level:"4"`
 
 	// The rest are reported at once, and then every RepeatEvery until a Spec shows that the call has acted on them.
 

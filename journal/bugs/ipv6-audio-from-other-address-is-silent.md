@@ -14,4 +14,4 @@
 
 **Test.** `TestAnAddressThatSignallingCannotShowIsAdmittedOnlyAsAllowedAndGivesWay`. [The script](../../test/repro/ipv6-audio-from-other-address-is-silent) has the steps.
 
-**Cost.** A stranger who sends to the anchor first could take such an emergency call's audio. An ordinary call without SRTP through a NAT that changes ports is [still silent](ipv6-plain-audio-through-nat-is-silent.md).
+**Cost.** A stranger who sends to the anchor first could take such an emergency call's audio. An ordinary call without SRTP through a NAT that changes ports was [still silent](ipv6-plain-audio-through-nat-is-silent.md).

@@ -101,6 +101,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 	s.Life.Report(r)
 	s.NoteIf(r.Heard && s.Unconfirmed(), Learnt) // An heir would know of no other sign from it.
 	a.DTLS.take(s, r.Handshake)
+	a.giveUpUnfound(s, r.Unfound)
 }
 
 // settle asks for a phone's anchor at its own server, and for a carrier's at the owner.

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/inet"
 	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/sip"
@@ -87,6 +88,15 @@ func (d *Destination) failed(s Side) {
 		d.giveUp = s.Now.Add(namePatience)
 	case !s.TakenUntil().Before(d.giveUp):
 		s.Call.End(routing.AudioLost, s.Now)
+	}
+}
+
+// giveUpUnfound ends the call of an end that can neither hear nor be heard, and never could. It then lasted no longer than
+// until that end's answer, and so is not billed. An emergency service still learns who is calling.
+func (a *Audio) giveUpUnfound(s Side, unfound time.Duration) {
+	everHeard := a.Quality.Packets > 0 || a.Learnt.Source.IsValid()
+	if start := s.Life.Start(); s.State == Up && !everHeard && min(unfound, s.Now.Sub(start)) >= namePatience && !s.Call.Status().Emergency {
+		s.Call.Departed(s.Leg, routing.AudioLost, wiretime.Arrival(start))
 	}
 }
 

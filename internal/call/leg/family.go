@@ -2,6 +2,7 @@ package leg
 
 import (
 	"net/netip"
+	"slices"
 
 	"stayline/internal/base/inet"
 	"stayline/internal/media"
@@ -21,13 +22,19 @@ func (s Side) audioOverIPv6() bool {
 
 // Translated says from where the end's audio may come, beside the addresses in its signalling.
 func (l *Leg) Translated(emergency func() bool) media.Translated {
-	switch asked := l.Session.Remote.RTP.Addr(); {
-	case !l.Path.Flow.Remote.Addr().Is6() || !l.Audio.Anchor.Addr().Is4() || !inet.BehindNAT(asked):
+	switch remote := &l.Session.Remote; {
+	case !remote.Known() || remote.WebRTC != nil:
 		return media.Untranslated
-	case emergency() || l.Session.Key != "":
+	case emergency() || remote.Crypto.Suite != "" || l.sendsFromElsewhere():
 		return media.FromAnyPort
 	}
 	return media.FromSamePort
+}
+
+// sendsFromElsewhere reports whether the end's audio has been found at an address that its signalling lacks.
+func (l *Leg) sendsFromElsewhere() bool {
+	ip := l.Audio.Learnt.Source.Addr()
+	return ip.IsValid() && ip != l.Path.Flow.Remote.Addr() && ip != l.Session.Remote.RTP.Addr() && !slices.Contains(l.Audio.Destination.Addresses[:], ip)
 }
 
 // named returns what must be looked up before audio can be sent. An address that the anchor cannot reach counts as such a name.

@@ -13,11 +13,17 @@ const mostLost = 100
 
 // AdmitFax is AdmitRTP for T.38, whose packets name no stream, and whose ends take turns at being silent. So a phone's source
 // gives way only to the very address in its SDP. The port that its audio came from gives way
-// to any until it has sent two packets in sequence. And a NAT may give the source a new mapping.
+// to any until it has sent two packets in sequence. And a NAT may give the source a new mapping. An unnamed source
+// gives way to any named one, and needs the SDP's port unless the end's audio was unnamed too.
 func (l *Latch) AdmitFax(from netip.AddrPort, data []byte, now time.Duration) bool {
 	follows := l.continuesFax(from, data)
 	if from != l.source {
 		vacant := !l.source.IsValid() || l.carrier && now-l.heard >= yieldTime || l.source == l.outgoing && !l.fax.proven
+		if named := l.names(from.Addr()); named && l.unnamed() {
+			vacant = true
+		} else if pooled := !l.names(l.outgoing.Addr()); !named {
+			vacant = vacant && isUDPTL(data) && (pooled || l.hasSDPsPort(from) && (!l.source.IsValid() || l.source == l.outgoing))
+		}
 		if !l.Considers(from) || from != l.remote && (from == l.outgoing && l.source.IsValid() || !vacant && !l.remapsFax(from, data)) {
 			return false
 		}

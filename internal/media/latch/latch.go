@@ -1,8 +1,7 @@
 // Package latch decides which packets at an anchor are its end's, and so where the end's audio goes
 // (RFC 4961, RFC 7362).
 //
-// Only the IP addresses of the end's signalling and SDP are considered, unless it is media.Translated or has a temporary one.
-// Since a whole office may share
+// The IP addresses of the end's signalling and SDP outrank all others (unnamed.go). Since a whole office may share
 // one, a phone does not lose its place by pausing, and after a second gives way only to a source that goes on with its
 // RTP stream or holds its SRTP key. A carrier has no neighbours, so a new stream may also follow one that has stopped.
 package latch
@@ -41,7 +40,7 @@ type Latch struct {
 	final      bool
 	carrier    bool
 	ice        bool // Its checks say where the end is, and its SDP does not.
-	asymmetric bool // The source is a carrier's, and is not where its SDP asks for audio.
+	asymmetric bool // The end may be listening where its SDP asks for audio, which is not at the source.
 
 	changed time.Duration // When the source last stopped being final.
 	began   time.Duration // When its stream won the latch.
@@ -91,11 +90,11 @@ func (l *Latch) Expect(spec *media.Spec) {
 		l.signal = spec.SignalIP
 		return
 	}
-	moved := l.remote.IsValid() && spec.Remote != l.remote
+	moved, unnamed := l.remote.IsValid() && spec.Remote != l.remote, l.unnamed() && spec.Translated != media.Untranslated
 	l.signal, l.aliases, l.remote, l.remoteRTCP, l.carrier = spec.SignalIP, spec.Aliases, spec.Remote, spec.RemoteRTCP, spec.Carrier
 	l.translated = spec.Translated
-	if moved || !l.fitsSignalling(l.source) {
-		l.vetting.challengers = [len(l.vetting.challengers)]challenger{}
+	if moved || !unnamed && !l.fitsSignalling(l.source) {
+		l.vetting.challengers = challengers{}
 		*l = Latch{
 			outgoing: cmp.Or(l.source, l.outgoing), shunned: l.shunned, vetting: l.vetting, translated: l.translated,
 			signal: l.signal, aliases: l.aliases, remote: l.remote, remoteRTCP: l.remoteRTCP, carrier: l.carrier,
@@ -106,7 +105,8 @@ func (l *Latch) Expect(spec *media.Spec) {
 }
 
 func (l *Latch) latch(source netip.AddrPort, s stream) {
-	l.source, l.stream, l.asymmetric = source, s, l.carrier && source != l.remote
+	l.source, l.stream = source, s
+	l.asymmetric = l.carrier && source != l.remote || l.guarded && l.unnamed() && !l.mayBeTemporary(source.Addr())
 }
 
 // speaker is a stream by its IP address and SSRC. The zero speaker is nobody.
@@ -148,14 +148,8 @@ func (l *Latch) Loosen(now time.Duration) {
 	l.vetting.forgetSilent(now)
 }
 
-// Considers reports whether the address could be the end's.
-func (l *Latch) Considers(from netip.AddrPort) bool {
-	return from == l.source && from.IsValid() || l.fitsSignalling(from)
-}
-
 func (l *Latch) fitsSignalling(from netip.AddrPort) bool {
-	return from.Port() != 0 && (l.names(from.Addr()) || l.translated == media.FromAnyPort ||
-		(from.Port() == l.remote.Port() || from.Port() == l.remoteRTCP.Port()) && (l.translated == media.FromSamePort || l.mayBeTemporary(from.Addr())))
+	return from.Port() != 0 && (l.names(from.Addr()) || l.hasSDPsPort(from) && l.mayBeTemporary(from.Addr()))
 }
 
 // mayBeTemporary reports whether the address could be a phone's newer one (RFC 8981), while its connection keeps the old.
@@ -198,7 +192,7 @@ func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now tim
 
 // move gives the latch to another source, if its packet makes a good enough claim.
 func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
-	if !l.Considers(from) || l.shunned.has(from, p.SSRC()) && !proven && from != l.remote {
+	if !l.Considers(from) || !proven && from != l.remote && (l.shunned.has(from, p.SSRC()) || !l.names(from.Addr()) && !l.mayClaim(from, p, now)) {
 		return false
 	}
 	v, next := &l.vetting, stream{}.after(p)
@@ -210,7 +204,7 @@ func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Du
 	case l.former.continuedBy(p):
 		l.final, l.displaced = true, netip.AddrPort{}
 	default:
-		c := v.note(from, p, l.source.IsValid() && now-l.began < yieldTime, now)
+		c := v.challengers.note(from, p, l.source.IsValid() && now-l.began < yieldTime, now)
 		if !l.yieldsTo(c, now) {
 			return false
 		}
@@ -272,7 +266,7 @@ func (l *Latch) Settled() bool {
 func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP) bool {
 	direct := l.carrier || !l.source.IsValid() || l.source == l.remote // No NAT is known to change its ports.
 	sameEnd := l.ice || from == l.sourceRTCP || from == l.remoteRTCP && direct || l.stream.known && p.SSRC() == l.stream.ssrc
-	vacant := !l.vetting.wary && !l.source.IsValid() && !l.sourceRTCP.IsValid() && !l.shunned.has(from, p.SSRC())
+	vacant := l.fitsSignalling(from) && !l.vetting.wary && !l.source.IsValid() && !l.sourceRTCP.IsValid() && !l.shunned.has(from, p.SSRC())
 	if !l.Considers(from) || !sameEnd && !vacant {
 		return false
 	}
@@ -294,8 +288,9 @@ func (l *Latch) Target(kind packet.Kind) netip.AddrPort {
 
 // SecondTarget returns where to send a copy; usually nowhere. A carrier that sends from another port than its SDP's
 // either listens on its SDP's, or is behind a NAT and reached only at its source. No packet tells which.
+// And an unnamed source may be a stranger, who is not to keep a silent end from hearing.
 func (l *Latch) SecondTarget(kind packet.Kind) netip.AddrPort {
-	if kind == packet.IsRTP && !l.asymmetric || !l.carrier {
+	if kind == packet.IsRTP && !l.asymmetric || kind != packet.IsRTP && !l.carrier {
 		return netip.AddrPort{}
 	}
 	source, asked := l.ports(kind)

@@ -18,7 +18,7 @@ func TestAnAddressThatSignallingCannotShowIsAdmittedOnlyAsAllowedAndGivesWay(t *
 	}{
 		{media.Untranslated, "203.0.113.1:4000", false},
 		{media.FromSamePort, "203.0.113.1:4000", true},
-		{media.FromSamePort, "203.0.113.1:5000", false},
+		{media.FromSamePort, "203.0.113.1:5000", true},
 		{media.FromAnyPort, "203.0.113.1:5000", true},
 	} {
 		var l Latch

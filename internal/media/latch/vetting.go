@@ -24,9 +24,12 @@ type vetting struct {
 	wary bool
 	// doubted says that the source came early.
 	doubted bool
-	// There are several, so that stray packets do not keep the end from becoming steady.
-	challengers [3]challenger
+	// waiting are the unnamed sources that are not weighed yet. They are kept apart, so that they crowd nobody out.
+	challengers, waiting challengers
 }
+
+// challengers are several, so that stray packets do not keep the end from becoming steady.
+type challengers [3]challenger
 
 // challenger is a source other than the latched one.
 type challenger struct {
@@ -57,10 +60,10 @@ func (l *Latch) Connect(now time.Duration) {
 func (v *vetting) doubts(now time.Duration) bool { return v.doubted && now-v.connected < doubtTime }
 
 // note counts a challenger's packet. A new challenger replaces the one that has been silent longest.
-func (v *vetting) note(from netip.AddrPort, p packet.RTP, rival bool, now time.Duration) *challenger {
-	c := &v.challengers[0]
-	for i := range v.challengers {
-		if other := &v.challengers[i]; other.from == from || c.from != from && other.heard < c.heard {
+func (list *challengers) note(from netip.AddrPort, p packet.RTP, rival bool, now time.Duration) *challenger {
+	c := &list[0]
+	for i := range list {
+		if other := &list[i]; other.from == from || c.from != from && other.heard < c.heard {
 			c = other
 		}
 	}

@@ -54,15 +54,16 @@ type anchor struct {
 	heard        time.Duration // When the end's last packet came; 0 for never.
 	latch        latch.Latch
 
-	peerName netip.AddrPort // The first of its present peer's anchors. That end's streams stay the same when a drain moves it.
-	spec     media.Spec
-	learnt   media.Learnt
-	keying   *keying // Outlives a time of plain RTP, so that a key which comes back still refuses what it has had.
-	player   *music.Player
-	reportAt time.Duration
-	began    time.Duration // When it first heard its end.
-	flowing  bool          // By its last report.
-	firstAt  time.Duration // When the first packet came to it after it was reopened.
+	peerName  netip.AddrPort // The first of its present peer's anchors. That end's streams stay the same when a drain moves it.
+	spec      media.Spec
+	learnt    media.Learnt
+	keying    *keying // Outlives a time of plain RTP, so that a key which comes back still refuses what it has had.
+	player    *music.Player
+	reportAt  time.Duration
+	began     time.Duration // When it first heard its end.
+	flowing   bool          // By its last report.
+	firstAt   time.Duration // When the first packet came to it after it was reopened.
+	unfoundAt time.Duration // Since when audio for its end has had nowhere to go.
 
 	permit     permit
 	allowance  allowance

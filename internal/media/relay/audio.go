@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"net/netip"
 
 	"stayline/internal/media/link"
@@ -38,10 +39,14 @@ func (a *anchor) accept(e *link.Entry, w *worker) bool {
 	return e.To.IsValid() && (!a.orders.holds || packet.Classify(plain) == packet.IsRTCP)
 }
 
-// considers reports whether the address could be the end's. Of our own ports, only those that its SDP names can.
+// considers reports whether the address could be the end's. Of our own ports, only those that its SDP names can. A sweeper
+// needs to be named too, or to have the key.
 func (a *anchor) considers(from netip.AddrPort, w *worker) bool {
-	source, _ := a.latch.Source()
-	return a.latch.Considers(from) && (from == source || a.names(from) || !w.routes.own.has(from))
+	if source, _ := a.latch.Source(); from == source && from.IsValid() {
+		return true
+	}
+	return a.latch.Considers(from) && (a.names(from) || !w.routes.own.has(from)) &&
+		(a.latch.Expects(from) || a.srtp != nil || !w.relay.lineup.sweepers.has(from.Addr(), w.now))
 }
 
 // acceptStale takes an Arrival that only the cluster itself may hear.
@@ -157,7 +162,13 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	if kind == packet.IsRTCP && !a.orders.muxed {
 		from = netip.AddrPortFrom(from.Addr(), from.Port()+1)
 	}
-	if !to.IsValid() && !a.orders.direct || a.lacksKeys() || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
+	if !to.IsValid() && !a.orders.direct {
+		if kind == packet.IsRTP && a.browser == nil {
+			a.unfoundAt = cmp.Or(a.unfoundAt, w.now)
+		}
+		return false
+	}
+	if a.lacksKeys() || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
 		return false
 	}
 	if kind == packet.IsRTCP {

@@ -28,7 +28,7 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		}
 		a := w.relay.anchorAt(e.To)
 		if a == nil {
-			w.relay.lineup.overhear(e)
+			w.relay.lineup.overhear(e, w.now)
 			// Anyone can send to a port. Only one on an address that has just come is likely to be reopened.
 			if e.Kind == link.Arrival && w.now-place.since > lingerTime {
 				noAnchor.Inc()
@@ -111,7 +111,7 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 	result := dropped
 	switch {
 	case a.state == resting:
-		w.relay.lineup.overhear(e)
+		w.relay.lineup.overhear(e, w.now)
 		noAnchor.Inc()
 	case !a.relays(w):
 		result = early

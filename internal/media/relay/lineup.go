@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -20,8 +21,9 @@ const lineLength = 16
 // lineup has the ports that are to be given out next, and keeps them open. No end has been told of them, so whatever arrives
 // there is left from an earlier call, whichever holder had that. It changes under Relay.mu.
 type lineup struct {
-	ports engine.Table[nextPort]
-	lines map[netip.Addr]*line
+	ports    engine.Table[nextPort]
+	lines    map[netip.Addr]*line
+	sweepers sweepers
 }
 
 // line has one address's, oldest first, as they were drawn for an epoch.
@@ -46,8 +48,12 @@ func (p *nextPort) quiet() bool { return p.stray.Load() == nil }
 func (l *line) next() *nextPort { return l.ports[max(0, slices.IndexFunc(l.ports, (*nextPort).quiet))] }
 
 // overhear takes a packet for a port without a call. It needs no lock.
-func (u *lineup) overhear(e *link.Entry) {
-	if p := u.ports.Get(e.To); p != nil && p.quiet() && e.Kind == link.Arrival && packet.Classify(e.Data) == packet.IsRTP {
+func (u *lineup) overhear(e *link.Entry, now time.Duration) {
+	p := u.ports.Get(e.To)
+	if p == nil || e.Kind != link.Arrival || packet.Classify(e.Data) != packet.IsRTP {
+		return
+	}
+	if u.sweepers.note(e.From.Addr(), e.To, now); p.quiet() {
 		p.stray.Store(&strayStream{e.From, packet.RTP(e.Data).SSRC()})
 	}
 }

@@ -75,7 +75,11 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	if report.Heard {
 		report.Quiet, report.Began = max(0, now-a.heard), max(0, now-a.began)
 	}
-	a.flowing = report.Flowing()
+	if a.flowing = report.Flowing(); a.latch.Target(packet.IsRTP).IsValid() || a.spec.Mute {
+		a.unfoundAt = 0
+	} else if a.unfoundAt != 0 {
+		report.Unfound = now - a.unfoundAt
+	}
 	report.Packets, report.Lost, report.Jitter = a.quality.Take()
 	report.PayloadType = a.quality.PayloadType()
 	report.Reception, a.reception = a.reception, media.Reception{Losses: a.reception.Losses}

@@ -1,0 +1,114 @@
+package latch
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+// usually returns a latch with the Spec that a call gives an end.
+func usually(t *testing.T, spec media.Spec) *bench {
+	b := &bench{t: t, now: time.Hour}
+	spec.Translated = max(spec.Translated, media.FromSamePort)
+	b.Expect(&spec)
+	b.Loosen(b.now)
+	b.Connect(b.now)
+	return b
+}
+
+// waits has a source keep up a stream until it has had its patience.
+func (b *bench) waits(s *sender) {
+	b.t.Helper()
+	b.hears(s, int(patience/(20*time.Millisecond)), false)
+	b.takes(s)
+}
+
+var overIPv6 = media.Spec{SignalIP: netip.MustParseAddr("2001:db8::1"), Remote: natSpec.Remote}
+
+func TestPlainAudioFromAnUnshownAddressAndPortIsHeard(t *testing.T) {
+	for _, spec := range []media.Spec{natSpec, overIPv6, carrierSpec} {
+		usually(t, spec).takes(&sender{from: at("203.0.113.6:4000"), ssrc: 1})
+
+		b, phone := usually(t, spec), &sender{from: at("203.0.113.6:5000"), ssrc: 1}
+		b.waits(phone)
+		b.hears(phone, 100, true)
+		spec.Translated = media.FromSamePort
+		b.Expect(&spec)
+		for _, holder := range []*bench{b.heir(spec, 0), b} {
+			if target := holder.Target(packet.IsRTP); target != phone.from {
+				t.Fatalf("audio goes to %s", target)
+			}
+			holder.hears(&sender{from: at("203.0.113.7:6000"), ssrc: 1, sequence: phone.sequence}, 1, true) // The pool has remapped it.
+		}
+	}
+}
+
+func TestAStrangerWhoSendsFirstDoesNotKeepAnOrdinaryPhonesAudio(t *testing.T) {
+	for _, translated := range []media.Translated{media.FromSamePort, media.FromAnyPort} {
+		for _, from := range []string{"198.51.100.9:4000", "198.51.100.9:5000"} {
+			for _, ahead := range []int{1, 10, 100, 3000} {
+				spec := natSpec
+				spec.Translated = translated
+				b, stranger, phone := usually(t, spec), &sender{from: at(from), ssrc: 2}, &sender{from: at("203.0.113.5:30001"), ssrc: 1}
+				for range ahead {
+					b.now += 20 * time.Millisecond
+					b.AdmitRTP(stranger.from, stranger.next(), false, b.now)
+				}
+				b.Loosen(b.now) // A hold gives it no right to come back.
+				b.hears(phone, 1, true)
+				for _, holder := range []*bench{b.heir(spec, 0), b} {
+					holder.hears(stranger, 500, false)
+					holder.hears(phone, 1, true)
+				}
+			}
+		}
+	}
+}
+
+func TestAStrangerDoesNotTakeAPooledPhonesPlace(t *testing.T) {
+	b, phone := usually(t, natSpec), &sender{from: at("203.0.113.6:5000"), ssrc: 1}
+	b.waits(phone)
+	b.hears(phone, 100, true)
+	b.hears(&sender{from: at("198.51.100.9:4000"), ssrc: 2}, 500, false)
+	b.hears(&sender{from: at("198.51.100.9:5000"), ssrc: 3}, 500, false)
+	b.hears(phone, 1, true)
+}
+
+func TestAStreamIsFollowedToTheOtherUplinkOnlyOnceItHasStopped(t *testing.T) {
+	b, phone := usually(t, natSpec), &sender{from: at("203.0.113.5:30001"), ssrc: 1}
+	b.hears(phone, 100, true)
+	phone.from = at("198.51.100.9:5000")
+	b.hears(phone, 4, false)
+	b.hears(phone, 100, true)
+}
+
+func TestASilentEndGoesOnHearingBesideAnUnnamedSource(t *testing.T) {
+	spec := media.Spec{SignalIP: natSpec.SignalIP, Remote: at("203.0.113.5:4000")}
+	b := usually(t, spec)
+	if b.waits(&sender{from: at("198.51.100.9:5000"), ssrc: 2}); b.SecondTarget(packet.IsRTP) != spec.Remote {
+		t.Error("it gets no copy")
+	}
+}
+
+func TestAStrangersReportIsNoSignOfTheEnd(t *testing.T) {
+	if usually(t, natSpec).AdmitRTCP(at("198.51.100.9:4001"), packet.RTCP{0x80, 201, 0, 1, 0, 0, 0, 2}) {
+		t.Error("it was admitted")
+	}
+}
+
+func TestAFaxComesFromAnUnnamedSourceOnlyIfItsAudioDid(t *testing.T) {
+	pooled, named := at("203.0.113.7:6000"), at("203.0.113.5:6000")
+	for _, audio := range []netip.AddrPort{at("203.0.113.6:4000"), at("203.0.113.5:4000")} {
+		b := usually(t, natSpec)
+		for s := (&sender{from: audio, ssrc: 1}); s.sequence < steadyRun; {
+			b.AdmitRTP(audio, s.next(), false, b.now)
+		}
+		b.Expect(&media.Spec{SignalIP: natSpec.SignalIP, Remote: at("192.168.1.9:4100"), Fax: true, Translated: media.FromAnyPort})
+		if b.passes(pooled, training(0), b.now) == (audio.Addr() == natSpec.SignalIP) || !b.passes(named, training(0), b.now) || b.passes(pooled, training(1), b.now) {
+			t.Errorf("with audio from %s", audio)
+		}
+	}
+}

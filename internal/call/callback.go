@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
@@ -95,16 +96,23 @@ func (s *step) calledBack() {
 	}
 }
 
-// callbackFailed keeps the ticket unless the refusal is that of the caller's own end.
+// callbackFailed keeps the ticket unless the refusal is that of the caller's own end, or has come too often. A lack of lines
+// or trunks says nothing of this caller, and is not counted.
 func (s *step) callbackFailed(why routing.Failure) {
-	switch callback := s.owedCallback(); {
-	case callback == nil:
-	case why.Cause == routing.Busy.Cause, why.Cause == routing.NoAnswer.Cause, why.Cause == routing.NotFound.Cause:
-		s.calledBack()
-	default:
-		s.out.Notes = append(s.out.Notes, callback.PutOff(s.Now.Add(s.leg(callerLeg).Place.Wrap.For), why.Cause == limitCause))
-		s.Note(leg.Decided)
+	callback := s.owedCallback()
+	if callback == nil {
+		return
 	}
+	agentFree := func() time.Time { return s.Now.Add(s.leg(callerLeg).Place.Wrap.For) }
+	switch {
+	case why.Cause == routing.Busy.Cause, why.Cause == routing.NoAnswer.Cause, why.Cause == routing.NotFound.Cause, why == routing.Blocked:
+		s.calledBack()
+	case why.Cause == limitCause, why.Cause == routing.Unavailable.Cause, s.View.Level < level.Four:
+		s.out.Notes = append(s.out.Notes, callback.PutOff(agentFree(), why.Cause == limitCause))
+	default:
+		s.out.Notes = append(s.out.Notes, callback.Refused(agentFree()))
+	}
+	s.Note(leg.Decided)
 }
 
 // leaveCallback is for a script that ends. The stay belongs in the record of the call that reaches the caller.

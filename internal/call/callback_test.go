@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/call/queue"
@@ -90,4 +91,45 @@ func TestACallbackShowsNoNumberThatItsTenantHasLost(t *testing.T) {
 		expect(w, "that it shows", strings.Contains(w.rings(out).Invite.String(), queueNumber), false)
 		b.HangUp()
 	})
+}
+
+func TestACallerWhosePhoneMayHaveRungIsNotCalledBackAgain(t *testing.T) {
+	for _, status := range []int{181, 182, 183} {
+		scripted(t, func(w *world) {
+			_, taken, customer := w.dialsBack()
+			customer.RespondWith(status, "")
+			w.wait(5 * time.Second)
+			taken.HangUp()
+			w.wait(time.Second)
+			expect(w, "the tickets and the count", [2]int{len(w.tickets()), w.countOf(records.CalledBack)}, [2]int{0, 1})
+		})
+	}
+}
+
+func TestACallbackThatIsAlwaysRefusedIsGivenUp(t *testing.T) {
+	for _, c := range []struct {
+		status, before, after int
+		wait                  time.Duration // Zero if it is dropped.
+	}{{403, 0, 1, 10 * time.Second}, {500, 1, 2, 50 * time.Second}, {403, 2, 3, 250 * time.Second}, {403, 3, 0, 0}, {503, 3, 3, 250 * time.Second}} {
+		scripted(t, func(w *world) {
+			w.withQueue(directory.Queue{Callback: true})
+			agent, out := w.phone("101"), w.carrier("first")
+			w.askForCallback(out.Dial(queueNumber))
+			out.OnCall = (*calltest.Call).Trying
+			ticket := w.tickets()[0]
+			request, _ := queue.ReadRequest(ticket)
+			request.Refusals = c.before
+			w.books.notes[ticket.Key] = append([]byte(notes.RequestMark), codec.Encode(request)...)
+			w.hint("101")
+			w.rings(agent).Answer()
+			w.rings(out).Refuse(c.status, "")
+			w.wait(time.Minute)
+			request, _ = queue.ReadRequest(notes.Note{Value: w.books.notes[ticket.Key]})
+			name, _ := ticket.Holder()
+			rest := notes.ReadRest(w.books.notes[notes.PutOffKey(name)])
+			expect(w, "its refusals", request.Refusals, c.after)
+			expect(w, "its wait", time.Duration(rest.Until-rest.Since)*time.Millisecond, c.wait)
+			expect(w, "the tickets and the count", [2]int{len(w.tickets()), w.countOf(records.CalledBack)}, [2]int{min(c.after, 1), 0})
+		})
+	}
 }

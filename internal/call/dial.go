@@ -46,8 +46,11 @@ type dialler struct {
 	// Widened says that a callee has refused the caller's codecs.
 	Widened  bool     `cbor:"150,keyasint,omitempty" level:"2"`
 	Sleepers sleepers `cbor:"160,keyasint,omitempty" level:"2"`
+	// Refusal is the weightiest so far, if that came with a reason.
+	Refusal *refusal `cbor:"256,keyasint,omitempty" level:"4"`
 
 	signatures map[LegID]*signature
+	stalls     []*stall
 	// rang says that a callee has sent 180, which a later 183 does not take back (RFC 3960 §3.2).
 	rang bool
 	// hasRefusal says that a callee has refused, which the caller is to learn if nobody else answers.
@@ -70,6 +73,7 @@ func (d *dialler) settle(s *step) {
 		s.Note(leg.Admission)
 	}
 	d.keepVigil(s)
+	d.watchStalls(s)
 	d.wake(s)
 	for rounds := panics.Rounds(0); s.Hunt != nil; rounds.Next() { // A transfer that fails, or a script, may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
@@ -79,6 +83,7 @@ func (d *dialler) settle(s *step) {
 			}
 			return
 		}
+		refusal := s.Hunt.Refusal
 		switch s.Hunt = nil; {
 		case s.Transfer != nil:
 			transfers{s}.failed(failure)
@@ -86,6 +91,7 @@ func (d *dialler) settle(s *step) {
 			s.callbackFailed(failure)
 			s.failScript(failure)
 		default:
+			s.Reason = refusal.reasonFor(failure)
 			s.end(failure, s.Now)
 		}
 	}
@@ -188,6 +194,7 @@ func (d *dialler) located(s *step, e Located) {
 		for _, contact := range e.Contacts {
 			d.dialPhone(s, i, e.Phone, contact)
 		}
+		d.Sleepers.noteAwake(e)
 	}
 }
 
@@ -329,9 +336,8 @@ func (c *call) hearsEarlyMedia() bool {
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
 	s.Begun = true
-	if p.Status == sipgo.StatusRinging || p.EarlyMedia {
-		s.calledBack()
-	}
+	s.calledBack()
+	d.endStalls(s, l)
 	d.rang = d.rang || p.Status == sipgo.StatusRinging
 	// The 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
 	switch s.NoteIf(p.Reliable, leg.Agreed); {
@@ -374,11 +380,14 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	if shed != routing.ShedNothing {
 		b.Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: shed})
 	}
-	failure := routing.FromStatus(res.StatusCode)
+	failure := d.noteRefusal(l, res)
 	pinned := func(f sip.Flow) bool { return f.Local == l.Path.Flow.Local }
 	if res.StatusCode == sipgo.StatusForbidden && l.Trunk != "" && !slices.ContainsFunc(s.Trunks.Flows(l.Trunk), pinned) {
 		failure = routing.Unavailable // The trunk moved meanwhile: the carrier refused our old address, not the call.
 		b.Forget(l.Trunk, l.Path.Flow)
+	}
+	if !routing.FailsOver(res.StatusCode) && !hasStalled(l) { // One that has stalled may only have given up.
+		d.endStalls(s, l)
 	}
 	d.failed(s, l, failure, routing.FailsOver(res.StatusCode))
 	if l.IsPhone() && (res.StatusCode == sipgo.StatusGlobalBusyEverywhere || res.StatusCode == sipgo.StatusGlobalDecline) {

@@ -41,13 +41,13 @@ func trunkScope(l *leg.Leg) Scope { return Scope("trunk/" + l.Trunk) }
 func limited(l *leg.Leg) bool { return !l.IsPhone() && (l.State == leg.Ringing || l.State == leg.Up) }
 
 func (c *call) usesOf(l *leg.Leg) (uses []Scope) {
-	if limited(l) && !l.Party.Feature { // A feature server is the tenant's inside.
+	if limited(l) && !l.Party.Feature && !c.isDoubled(l) { // A feature server is the tenant's inside.
 		uses = append(uses, tenantScope(l))
 	}
 	if limited(l) && l.Trunk != "" {
 		uses = append(uses, trunkScope(l))
 	}
-	if c.forwards(l) {
+	if c.forwards(l) && !c.isDoubled(l) {
 		uses = append(uses, c.forwardScope())
 	}
 	return uses

@@ -36,6 +36,8 @@ type sleeper struct {
 	Registered time.Time `cbor:"4,keyasint"`
 	// Until ends the wait. It is zero once the mobile has been rung.
 	Until time.Time `cbor:"5,keyasint,omitzero"`
+	// Awake are the phone's devices that need no push, and have had their turn.
+	Awake []string `cbor:"6,keyasint,omitempty" level:"4"`
 
 	// An heir pushes again, since it cannot know whether the webhook was reached.
 	pushed, pushFailed bool
@@ -145,6 +147,7 @@ func (m *sleeper) follow(s *step) {
 
 // ringWoken also rings a mobile that could not be pushed, since it may be awake.
 func (d *dialler) ringWoken(s *step, e Located) {
+	d.ringTokenless(s, e)
 	for _, m := range d.Sleepers {
 		for _, contact := range e.Contacts {
 			if !m.awaited() || m.Phone != e.Phone {
@@ -163,6 +166,41 @@ func (d *dialler) ringWoken(s *step, e Located) {
 		}
 	}
 	d.ringStrangers(s, e)
+}
+
+// ringTokenless rings each device without a token that has registered while a mobile is awaited. That is how an app looks
+// whose system has yet to give it the token. The wait for a token that has gone with that is over.
+func (d *dialler) ringTokenless(s *step, e Located) {
+	for _, m := range d.Sleepers {
+		if !m.awaited() || m.Phone != e.Phone {
+			continue
+		}
+		for _, contact := range e.Contacts {
+			if !contact.LastAwake.IsZero() || slices.Contains(m.Awake, contact.Device) {
+				continue
+			}
+			if !slices.ContainsFunc(e.Contacts, func(c registrar.Contact) bool { return !c.LastAwake.IsZero() && m.mayBe(c) }) {
+				m.Until = time.Time{}
+			}
+			d.dialPhone(s, m.Branch, m.Phone, contact)
+		}
+	}
+	d.Sleepers.noteAwake(e)
+}
+
+// mayBe reports whether a contact has the mobile's token, or may have its next.
+func (m *sleeper) mayBe(contact registrar.Contact) bool {
+	return push.DeviceIn(contact.URI) == m.Device || contact.LastAwake.After(m.Until.Add(-wakeTime))
+}
+
+func (all sleepers) noteAwake(e Located) {
+	for _, m := range all {
+		for _, contact := range e.Contacts {
+			if m.awaited() && m.Phone == e.Phone && contact.LastAwake.IsZero() && !slices.Contains(m.Awake, contact.Device) {
+				m.Awake = append(m.Awake, contact.Device)
+			}
+		}
+	}
 }
 
 // ringStrangers rings the apps that have registered beside one that is awaited. That is how one looks which has a new token and no instance.

@@ -129,3 +129,23 @@ func TestACallThatWaitsForAMobileCanBePickedUp(t *testing.T) {
 		expect(w, "the mobile's calls", len(mobile.Calls), 0)
 	})
 }
+
+func TestMobileThatWakesWithoutItsTokenIsRung(t *testing.T) {
+	for _, replacesItsBinding := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			mobile, desk := w.mobile("101"), w.phone("101")
+			a := w.phone("100").Dial("101")
+			w.rings(desk).Refuse(486, "")
+			w.wait(time.Second)
+			w.takeOver()
+			if w.wait(time.Second); !replacesItsBinding {
+				mobile = w.phone("101")
+			}
+			mobile.registeredWith, mobile.lastAwake = "", time.Time{}
+			w.rings(mobile).Refuse(486, "")
+			w.wait(2 * time.Second)
+			expect(w, "their calls", [2]int{len(mobile.Calls), len(desk.Calls)}, [2]int{1, 1})
+			expect(w, "that the caller has its answer", a.Status == 486, replacesItsBinding)
+		})
+	}
+}

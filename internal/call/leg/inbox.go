@@ -132,6 +132,9 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.In.acked(s.Side, req)
 		return
 	}
+	if req.IsCancel() || req.Method == sipgo.BYE {
+		s.Reason, s.reasonFrom = ReasonIn(req), s.Leg
+	}
 	server := s.wire().accept(req, e.Flow)
 	earlier, repeated := s.Replies.find(server.Seq)
 	switch {

@@ -146,6 +146,8 @@ func (in *Incoming) Finish(s Side, status int) {
 	}
 	if !in.first() {
 		s.Replies.finish(s, in.Seq, status)
+	} else if status >= 300 {
+		in.giveReason(s)
 	}
 	in.Status, in.Offer, in.Provisional, in.Before = status, sdp.Description{}, min(in.Provisional, Reliable), nil
 	in.Lapses, in.remindAt, in.crossed, in.giveUp = time.Time{}, time.Time{}, time.Time{}, time.Time{}

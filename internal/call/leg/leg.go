@@ -82,6 +82,8 @@ type Leg struct {
 	// NeedsBye is set while the end believes in the dialog and we have not yet sent it BYE.
 	NeedsBye    bool        `cbor:"8,keyasint,omitempty"`
 	Replacement Replacement `cbor:"70,keyasint,omitzero"`
+	// Farewell has the Reason of the end that ended the call, for the CANCEL or BYE.
+	Farewell txn.Fields `cbor:"256,keyasint,omitempty" level:"4"`
 
 	savedSeq    uint32          // Seq, as of the last save that anything waited for.
 	leastStep   uint32          // The least by which the end's CSeq has risen.
@@ -134,7 +136,7 @@ type Wrap struct {
 	For   time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
-// Vigil is the wait for the host of an emergency call to ring, and then to answer.
+// Vigil is the wait for the host of an emergency call to ring, and then to answer. Any other call uses only Overdue.
 type Vigil struct {
 	Until time.Time `cbor:"1,keyasint,omitzero"`
 	Rang  bool      `cbor:"2,keyasint,omitempty"`

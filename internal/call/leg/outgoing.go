@@ -380,9 +380,9 @@ func (o *Outgoing) cancel(s Side) {
 	if !o.Proceeding || o.Phase >= Cancelled {
 		return
 	}
-	var content txn.Content
+	content := s.farewell()
 	if o.Elsewhere {
-		content.Fields = content.Fields.With("Reason", `SIP;cause=200;text="Call completed elsewhere"`)
+		content.Fields = txn.Fields("").With("Reason", `SIP;cause=200;text="Call completed elsewhere"`)
 	}
 	o.Phase, o.Timer, s.Queue = Cancelled, txn.Timer{Expires: s.Now.Add(txn.Timeout)}, nil
 	s.Queue.Add(sipgo.CANCEL, content)

@@ -9,7 +9,6 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/session"
-	"stayline/internal/sip/txn"
 )
 
 // Side is a leg during one step of its call. The call tells it the event, if that concerns it, and then has it settle,
@@ -71,7 +70,7 @@ func (s Side) SettleRequests(replacedByCallback bool) {
 	case s.NeedsBye:
 		s.Ack.repeat(s)
 		s.NeedsBye = false
-		s.Queue.Add(sipgo.BYE, txn.Content{})
+		s.Queue.Add(sipgo.BYE, s.farewell())
 	case in != nil && in.Accepted() && len(s.Queue) == 0:
 		s.In = nil
 	}
@@ -117,6 +116,7 @@ func (s Side) Leave() {
 	if s.Queue.drop(sipgo.OPTIONS, sipgo.REFER, sipgo.UPDATE); s.State != Up { // Digits go ahead of a BYE.
 		s.Queue.drop(sipgo.INFO)
 	}
+	s.Farewell = s.reasonToGive().Fields
 	s.State, s.Reinvite, s.Audio.Former = Clearing, session.Schedule{}, former{}
 	s.probeAt, s.Timer.Due, s.Audio.allocateAt = time.Time{}, time.Time{}, time.Time{}
 	s.Note(Learnt)

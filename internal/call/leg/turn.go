@@ -157,9 +157,12 @@ type Turn struct {
 	FaultAt time.Time
 	// Arrived is set if the event is an end's message.
 	Arrived wiretime.Time
+	// Reason is for the ends that are cleared if the call ends in this turn, but for the one that reasonFrom names.
+	Reason Reason
 	Effects
 
-	changes Change
+	reasonFrom *Leg
+	changes    Change
 	// answeredBy is the flow of the event, if that is a response to an INVITE.
 	answeredBy sip.Flow
 	// answerOverdue says that its sender may have stopped waiting for the ACK.

@@ -25,12 +25,16 @@ type Request struct {
 	Label   string `cbor:"4,keyasint,omitempty" level:"2"`
 	// Withheld says that a colleague had hidden itself from outsiders for its call.
 	Withheld bool `cbor:"5,keyasint,omitempty" level:"3"`
+	// Refusals counts the tries that reached a carrier or a phone, and were refused there.
+	Refusals int `cbor:"6,keyasint,omitempty" level:"4"`
 }
 
 const (
 	// A call-back that could not be made is put off for retryAfter, or for one part in retryShare of its wait if that is longer.
 	retryAfter = 10 * time.Second
 	retryShare = 4
+	// Each further refusal makes retryAfter refusalGrowth times as long, and the maxRefusals'th drops the call-back.
+	refusalGrowth, maxRefusals = 5, 4
 	// lookAgain is how often a call-back asks whether its caller is still on the line.
 	lookAgain = 500 * time.Millisecond
 )
@@ -38,7 +42,7 @@ const (
 // ReadRequest reads a ticket's note, unless a call holds that.
 func ReadRequest(note notes.Note) (request Request, is bool) {
 	if value, is := bytes.CutPrefix(note.Value, []byte(notes.RequestMark)); is {
-		request, _ = codec.Decode[Request](value) // Only replace writes it.
+		request, _ = codec.Decode[Request](value) // Only note writes it.
 		return request, true
 	}
 	return request, false
@@ -46,7 +50,10 @@ func ReadRequest(note notes.Note) (request Request, is bool) {
 
 // request reports false unless the caller is a colleague, or shows a whole number that the tenant's phones may dial.
 func (c *Caller) request(w script.World) (Request, bool) {
-	r := Request{w.Shown.Visible(), w.Shown.Name, c.Dialled, c.Label, w.View.Level >= level.Three && (w.Caller.Withheld || w.Caller.Nameless)}
+	r := Request{
+		Number: w.Shown.Visible(), Name: w.Shown.Name, Dialled: c.Dialled, Label: c.Label,
+		Withheld: w.View.Level >= level.Three && (w.Caller.Withheld || w.Caller.Nameless),
+	}
 	colleague := w.Caller.Tenant == w.Tenant && w.Caller.Extension == r.Number
 	return r, (colleague || strings.HasPrefix(r.Number, "+")) && r.mayBeDialled(w)
 }
@@ -67,9 +74,12 @@ func (r Request) Party(dir directory.Directory, tenant string) routing.Party {
 // promising names the hold that a caller's own call has from its Request until it is over.
 func promising(t Ticket) string { return "promising/" + string(t) }
 
+func (r Request) note(t Ticket) notes.Note {
+	return notes.Note{Key: notes.HoldKey(string(t)), Value: append([]byte(notes.RequestMark), codec.Encode(r)...)}
+}
+
 func (r Request) replace(t Ticket, at level.Level) notes.Txn {
-	note := notes.Note{Key: notes.HoldKey(string(t)), Value: append([]byte(notes.RequestMark), codec.Encode(r)...)}
-	txn := notes.Txn{Release: []string{string(t)}, Put: []notes.Note{note}}
+	txn := notes.Txn{Release: []string{string(t)}, Put: []notes.Note{r.note(t)}}
 	if at >= level.Three {
 		txn.Hold = []string{promising(t)}
 	}
@@ -138,8 +148,11 @@ func (*Callback) Complete(script.World, string) bool { return true }
 // PutOff lets those behind a caller who could not be dialled go first for a while, which counts from when the agent is free.
 // If no line was free, that holds for all the queue's call-backs: the callers who wait may be the ones who have the lines.
 func (c *Callback) PutOff(agentFree time.Time, noLine bool) notes.Txn {
-	t := c.Hint.Ticket
-	name, wait := string(t), max(retryAfter, agentFree.Sub(t.Joined())/retryShare)
+	t, least := c.Hint.Ticket, retryAfter
+	for range c.Request.Refusals - 1 {
+		least *= refusalGrowth
+	}
+	name, wait := string(t), max(least, agentFree.Sub(t.Joined())/retryShare)
 	if noLine {
 		name, wait = t.line(), retryAfter
 	}
@@ -147,6 +160,16 @@ func (c *Callback) PutOff(agentFree time.Time, noLine bool) notes.Txn {
 		If:  []notes.Condition{notes.Present(notes.HoldKey(string(t)))},
 		Put: []notes.Note{{Key: notes.PutOffKey(name), Value: notes.RestFor(agentFree, wait).Value()}},
 	}
+}
+
+// Refused is PutOff after a refusal that may last. The last one drops the Request.
+func (c *Callback) Refused(agentFree time.Time) notes.Txn {
+	if c.Request.Refusals++; c.Request.Refusals >= maxRefusals {
+		return notes.Txn{Put: Drop(c.Hint.Ticket).Put}
+	}
+	txn := c.PutOff(agentFree, false)
+	txn.Put = append(txn.Put, c.Request.note(c.Hint.Ticket))
+	return txn
 }
 
 // Made returns what must be written with the save that has the caller dialled.

@@ -21,6 +21,9 @@ var (
 // Unidentified is the refusal of an end that takes no anonymous calls (RFC 5079).
 var Unidentified = Failure{433, "refused"}
 
+// Blocked is the refusal of a carrier whose network does not let the call through, whatever the callee would have done.
+var Blocked = Failure{603, Unidentified.Cause}
+
 // FromStatus turns an end's refusal into the caller's. A status that needs a header of the end's, or that
 // would make the caller think that we are down, is not passed on (RFC 3261 §16.7).
 func FromStatus(status int) Failure {

@@ -18,6 +18,8 @@ type Server struct {
 	// Status is that of the last response; 0 before the first.
 	Status int `cbor:"5,keyasint,omitempty"`
 	Timer  `cbor:"6,keyasint,omitzero"`
+	// Phrase, if set, takes the place of the status's usual one.
+	Phrase string `cbor:"7,keyasint,omitempty" level:"4"`
 }
 
 // Accept begins the transaction of a request that came on flow. Responses add tag to a To that has none.
@@ -34,7 +36,11 @@ func Accept(req *sipgo.Request, flow sip.Flow, tag string) Server {
 
 // Response writes the response with the transaction's Status.
 func (s *Server) Response(content Content) []byte {
-	return content.After(sip.Append(make([]byte, 0, 768), StatusLine(s.Status), "\r\n", s.Echo, "To: ", s.To, "\r\n"))
+	line := StatusLine(s.Status)
+	if s.Phrase != "" {
+		line = statusLine(s.Status, s.Phrase)
+	}
+	return content.After(sip.Append(make([]byte, 0, 768), line, "\r\n", s.Echo, "To: ", s.To, "\r\n"))
 }
 
 // Final reports whether the final response has been given.

@@ -78,11 +78,8 @@ func parse(file []byte) (f format, data []byte, err error) {
 				f.Tag = binary.LittleEndian.Uint16(content[24:])
 			}
 		case "data":
-			// One that streams may instead leave the lengths as they are with no audio.
-			if whole := int(binary.LittleEndian.Uint32(file[4:])); length == 0 && whole != len(file)-8 {
-				content = rest[8:]
-			}
-			return f, content, nil
+			data, err = audioIn(rest[8:], length)
+			return f, data, err
 		}
 		rest = rest[min(8+length+length%2, len(rest)):]
 	}

@@ -13,3 +13,11 @@ type Seam struct {
 func (s *Seam) Follows(last *Seam) bool {
 	return s != nil && last != nil && s.SSRC == last.SSRC && s.Sequence == last.Sequence+1 && s.Timestamp-last.Timestamp <= max(s.Step, last.Step)
 }
+
+// Hides reports whether enough packets for a press are missing between the two. The last may be nil.
+func (s *Seam) Hides(last *Seam) bool {
+	return last != nil && s.SSRC == last.SSRC && int16(s.Sequence-last.Sequence) > PressPackets
+}
+
+// PressPackets is the fewest packets of a press, whose end is sent three times (RFC 4733 §2.5.1.4).
+const PressPackets = 3

@@ -21,6 +21,11 @@ type handover struct {
 	// last is the final packet of the listener whose keys the call has.
 	last            *media.Seam
 	since, joinedAt time.Time
+	// opening counts the next listener's opening gaps, of which the last was first reported at openedAt.
+	opening  uint32
+	openedAt time.Time
+	// unmet is the last packet of a listener whose successor had heard none when the call went on.
+	unmet *media.Seam
 }
 
 // take is Keys.Take. It reports whether the call now has all the keys. The anchor repeats a report that is not taken.
@@ -35,6 +40,9 @@ func (h *handover) take(k *media.Keys, report *media.Keyed, planned bool, now ti
 		case planned && report.Opening > 0 && now.Sub(h.since) < seamTime:
 			return "", false
 		}
+		if h.unmet = nil; report.Began == nil {
+			h.unmet = h.last
+		}
 		h.last, h.since = nil, time.Time{}
 	}
 	if !h.joinedAt.IsZero() {
@@ -43,13 +51,26 @@ func (h *handover) take(k *media.Keys, report *media.Keyed, planned bool, now ti
 	if keys = k.Take(report); report.Listener == k.Listener && report.Ended != nil {
 		h.last = report.Ended
 	}
+	if report.Listener == k.Listener && report.Began != nil {
+		// An end that suppresses silence begins with a marked packet, in which the new holder sees no loss.
+		if keys != "" && keys[0] != media.Gap && report.Opening == h.opening && report.Began.Hides(h.unmet) {
+			keys = string(media.Gap) + keys
+		}
+		h.unmet = nil
+	}
 	return keys, report.Ended == nil // A holder that has left cannot say that there are no more.
 }
 
-// date returns the time of a report's news. That is the move's, if it only repeats the gap for which it was not taken then.
-func (h *handover) date(report *media.Keyed, now time.Time) time.Time {
-	if report != nil && report.Opening > 0 && report.First+uint32(len(report.Presses)) == report.Opening {
-		return cmp.Or(h.since, now)
+// date returns the time of a report's news. That is earlier if it only repeats the gaps for which it was not taken then.
+func (h *handover) date(k *media.Keys, report *media.Keyed, now time.Time) time.Time {
+	if report == nil || report.Listener == k.Listener || report.Follows != k.Listener {
+		return now
+	}
+	if h.since.IsZero() || report.Opening > h.opening {
+		h.opening, h.openedAt = report.Opening, now
+	}
+	if report.First+uint32(len(report.Presses)) == report.Opening {
+		return h.openedAt
 	}
 	return now
 }

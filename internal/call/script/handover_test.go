@@ -117,3 +117,35 @@ func TestTheWaitForTheLastHolderDoesNotLengthenTheDoubt(t *testing.T) {
 		t.Errorf("keys are suspect for %v", lasts)
 	}
 }
+
+func TestAKeyIsSuspectForThreeSecondsAfterALossThatFollowsAMove(t *testing.T) {
+	for _, talks := range []bool{true, false} {
+		for lost := 10; lost < 100; lost++ {
+			var s Script
+			s.Keypad.Anchor = media.Keys{On: true}
+			moved, sequence := time.Unix(1, 0), uint16(0)
+			first := anchor.New(1, s.Keypad.Anchor, false, 0)
+			first.Hear(append(packet.NewRTP(nil, 0, false, sequence, 0, 7), 1), false, 0)
+			first.Leave()
+			s.Report(&media.Report{Keyed: first.Keyed()}, true, moved)
+			next := anchor.New(2, s.Keypad.Anchor, true, 0)
+			for i := range lost + 136 { // The next is told of no save, as on a slow disk.
+				at, news := time.Duration(i)*frame, false
+				if talks || i < lost || i == lost+135 {
+					sequence++
+				}
+				if i == lost+135 {
+					news = next.Hear(append(packet.NewRTP(nil, eventType, true, sequence, uint32(i*160), 7), anchor.Event('3', 160, false)...), true, at)
+				} else if talks && i >= lost {
+					news = next.Hear(append(packet.NewRTP(nil, 0, false, sequence, uint32(i*160), 7), 1), false, at)
+				}
+				if news || at%media.RepeatEvery == 0 {
+					s.Report(&media.Report{Keyed: next.Keyed()}, true, moved.Add(at))
+				}
+			}
+			if !strings.HasSuffix(s.Keypad.Typed, "!3") {
+				t.Fatalf("after %d lost packets of a caller who talks (%v) the call has %q", lost, talks, s.Keypad.Typed)
+			}
+		}
+	}
+}

@@ -385,7 +385,7 @@ func (s *Script) Press(keys string, way Way, now time.Time) {
 
 // Report takes a report of the caller's present anchor. Planned says that its address was last moved on purpose.
 func (s *Script) Report(r *media.Report, planned bool, now time.Time) {
-	before, at := s.Keypad.Anchor, s.Keypad.handover.date(r.Keyed, now)
+	before, at := s.Keypad.Anchor, s.Keypad.handover.date(&s.Keypad.Anchor, r.Keyed, now)
 	keys, all := s.Keypad.handover.take(&s.Keypad.Anchor, r.Keyed, planned, now)
 	if s.Entry.checks > 0 && s.Entry.Keys != "" && s.Keypad.handover.breaksOff(r, now) {
 		keys, at = keys+string(media.Gap), now

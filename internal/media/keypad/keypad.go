@@ -15,8 +15,8 @@ import (
 const (
 	// keys are in the order of their events' codes (RFC 4733 §3.2).
 	keys, otherEvent = "0123456789*#ABCD", '-'
-	// hidingLoss is the fewest packets of a press, whose end is sent three times (RFC 4733 §2.5.1.4).
-	hidingLoss = 3
+	// hidingLoss is the fewest lost packets that may hide a press.
+	hidingLoss = media.PressPackets
 	// hidingTime is the shortest silence after a takeover in which a press may have gone to the last holder.
 	hidingTime = 100 * time.Millisecond
 	// maxMisorder is the furthest that a late packet is behind. Beyond it the sequence has started again (RFC 3550 §A.1).
@@ -32,6 +32,7 @@ type Listener struct {
 	awaits  bool // It has yet to hear the end, which had another holder.
 	count   uint32
 	presses []media.Press // The last of the count.
+	told    uint32        // How many of them have been reported.
 
 	streams [2]stream // Newest first. Some ends send events under an SSRC of their own.
 	recent  [4]event  // Newest first.
@@ -106,6 +107,7 @@ func (l *Listener) Keyed() *media.Keyed {
 			return nil
 		}
 	}
+	l.told = l.count
 	return &media.Keyed{
 		Listener: l.name, Follows: l.keys.Listener, First: first, Presses: slices.Clone(l.presses[len(l.presses)-int(l.count-first):]),
 		Began: l.began, Opening: l.opening, Ended: l.ended,
@@ -241,11 +243,10 @@ func (r *event) includes(e event) bool {
 	return true
 }
 
-// gap leaves out one that follows another which the call has yet to take, so that a bad line costs few saves. The call may skip
-// the opening ones.
+// gap leaves out one that follows another which has yet to be reported. The call dates each by its report, and may skip the
+// opening ones.
 func (l *Listener) gap() {
-	taken := l.keys.Listener == l.name && l.keys.Count >= l.count
-	if taken || l.count == 0 || l.began != nil && l.count == l.opening || l.presses[len(l.presses)-1].Key != media.Gap {
+	if l.told == l.count || l.began != nil && l.count == l.opening || l.presses[len(l.presses)-1].Key != media.Gap {
 		l.add(media.Press{Key: media.Gap})
 	}
 }

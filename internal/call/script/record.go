@@ -13,6 +13,8 @@ const (
 	quietTime = 15 * time.Second
 	// mayLack is what a fault may cost a recording beyond its own length: the chunk that was being stored.
 	mayLack = time.Second
+	// mayLead is how far a message's speech may lie ahead of its tap's time.
+	mayLead = 500 * time.Millisecond
 	// closeTime is how long the anchor may take to store its last chunk.
 	closeTime = media.StoreTime + 2*time.Second
 )
@@ -28,14 +30,22 @@ type recording struct {
 	done            bool
 }
 
-func (r *recording) report(taped *media.Taped, now time.Time) {
+// report takes the anchor's, and reports whether the tap has changed.
+func (r *recording) report(taped *media.Taped, now time.Time) bool {
 	if taped == nil || taped.File != r.Tap.File {
-		return
+		return false
 	}
 	if r.reported = now; taped.Spoke != r.spoke {
 		r.heard, r.spoke = now, taped.Spoke
 	}
 	r.Lost, r.done = r.Lost || taped.Lost > mayLack, taped.Done
+	// A stalled link's backlog puts a message ahead of its time, where the anchor's next holder would write over it.
+	from := media.InstantOf(now.Add(-taped.Spoke))
+	if r.Tap.From.Sub(from) < mayLead {
+		return false
+	}
+	r.Tap.From = from
+	return true
 }
 
 // order sets the tap, unless that is done. It goes to the anchor with the prompt before the Record, because the caller

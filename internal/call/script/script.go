@@ -398,7 +398,7 @@ func (s *Script) Report(r *media.Report, planned bool, now time.Time) {
 	}
 	s.Entry.checked = s.Entry.checks > 0 && all
 	s.heldUntil(r.SinceKey, now)
-	s.Recording.report(r.Taped, now)
+	s.effects.Save = s.Recording.report(r.Taped, now) || s.effects.Save
 }
 
 // Unheard says how long nothing could be played. If that is long, or half of a file, a prompt starts again unless the caller's

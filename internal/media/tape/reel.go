@@ -16,6 +16,8 @@ const (
 	sampleTime = time.Second / media.SampleRate
 	// A timestamp that is further than slip from its packet's arrival has jumped.
 	slip = media.SampleRate
+	// longestStall is the most by which a message's first packet is taken to have been held up.
+	longestStall = 30 * media.SampleRate
 	// lateness is how much audio is kept back from a chunk, for packets that come out of order.
 	lateness = int64(60 * time.Millisecond / sampleTime)
 	// A packet whose samples average more than quietLine is taken for speech. That is about -42 dBFS.
@@ -71,6 +73,8 @@ type reel struct {
 	opus   *opus.Decoder
 	// needed is the length of the last packet, or 0 if it was silent.
 	needed int64
+	// stalled is how late a message's present stream may have begun. As its backlog comes, it gets that far ahead of its time.
+	stalled int64
 }
 
 func (r *reel) end() int64 { return r.from + int64(len(r.audio)) }
@@ -87,8 +91,12 @@ func (r *reel) add(p heard) {
 	at, began := r.lastAt+p.aheadOf(r.last), p.arrival-int64(len(audio))
 	// A message has no other channel to keep up with, so what was held up on its way stays where it was said.
 	heldUp := !r.marksHoles && p.agreesWith(r.last)
-	if !follows || at > began+slip || at < began-slip && !heldUp {
-		if at = max(began, min(r.end(), began+slip)); at < r.end() && louder(audio, silentLine) {
+	if !follows && !r.marksHoles {
+		r.begin(began)
+	}
+	latest := began + slip + r.stalled
+	if !follows || at > max(began+slip, min(r.end(), latest)) || at < began-slip && !heldUp {
+		if at = max(began, min(r.end(), latest)); at < r.end() && louder(audio, silentLine) {
 			r.crowded += min(r.end()-at, int64(len(audio)))
 		}
 	}
@@ -96,6 +104,16 @@ func (r *reel) add(p heard) {
 		r.needed = int64(len(audio))
 	}
 	r.write(audio, at)
+}
+
+// begin is for the first packet of a message's stream. It may have been held up for as long as nothing came, and it
+// follows whatever lies ahead already.
+func (r *reel) begin(at int64) {
+	if r.last.codec == media.NoCodec {
+		r.stalled = longestStall
+	} else {
+		r.stalled = max(0, min(longestStall, at-r.end()), min(r.stalled, r.end()-at-slip))
+	}
 }
 
 // catchUp comes before add, for a packet that follows the last. A stream whose first packet was held up lies ahead of its

@@ -2,6 +2,7 @@ package tape
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,5 +78,35 @@ func TestABacklogFromBeforeTheToneCostsAMessageNothing(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAMessageKeepsABacklogHoweverItCatchesUp(t *testing.T) {
+	for seed := range uint64(100) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			// The link stalls before the tone, at it, or as the caller's stream begins anew.
+			before, stall, renewed := random.IntN(2)*random.IntN(300), 5+random.IntN(300), random.IntN(2)*50
+			rate, every := 1.05+random.Float64()*random.Float64()*8, 1+random.IntN(2)*random.IntN(20)
+			if renewed > 0 {
+				before = 0
+			}
+			s, sent, credit := record(t), 0, 0.0
+			var said []byte
+			for frame := 0; sent < before+700; frame++ {
+				if time.Sleep(packetTime); frame >= renewed && frame < 700 {
+					said = append(said, speech(before+frame)...)
+				}
+				if frame < renewed || frame >= renewed+stall {
+					credit = min(credit+rate, float64(min(before+frame+1, before+700)-sent))
+				}
+				for ; credit >= 1 && (frame%every == 0 || frame < renewed); credit, sent = credit-1, sent+1 {
+					s.Hear(append(packet.NewRTP(nil, 0, false, uint16(sent), uint32(sent*frameSize), uint32(min(1, (sent+1)/(renewed+1)))), speech(sent)...), media.PCMU)
+				}
+			}
+			if taped := s.finished(); !bytes.HasSuffix(s.file(t), said[frameSize:]) || taped.Lost != 0 {
+				t.Errorf("seed %d: a stall of %d frames that ends at %.2f times their rate changed the message; %+v", seed, before+stall, rate, taped)
+			}
+		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
 	"stayline/internal/ledger/notes"
@@ -157,6 +158,9 @@ func (r *recorder) take(s *step, event Event) {
 	case NoteRefused:
 		if r.Draft != nil && r.Draft.RefusedBy(e.Key) && r.RetryAt.IsZero() && !s.Ended {
 			r.RetryAt = s.Now.Add(draftAgain)
+			if s.View.Level >= level.Four && !slices.Contains(s.Record.Unrecorded, r.Tenant) {
+				s.Record.Unrecorded = append(s.Record.Unrecorded, r.Tenant)
+			}
 			s.Note(leg.Learnt)
 		}
 	case Reported:

@@ -55,6 +55,8 @@ type Record struct {
 	Attestation  string `json:"attestation,omitempty" cbor:"161,keyasint,omitempty" level:"2"`
 	// HiddenFrom is the number that a carrier gave for a caller who withheld it. It is for operators alone.
 	HiddenFrom string `json:"hidden_from,omitempty" cbor:"230,keyasint,omitempty" level:"3"`
+	// Unrecorded lists the tenants for which some of the call was to be recorded, and was not for lack of room.
+	Unrecorded []string `json:"unrecorded,omitempty" cbor:"260,keyasint,omitempty" level:"4"`
 }
 
 // Exported returns the record for a billing system, which may show all of it to the tenant.

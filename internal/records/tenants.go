@@ -65,6 +65,7 @@ func (r Record) For(tenant string) Record {
 	view.Legs = slices.DeleteFunc(slices.Clone(r.Legs), func(l Leg) bool { return foreign(l.Tenant) })
 	view.Transfers = slices.DeleteFunc(slices.Clone(r.Transfers), func(t Transfer) bool { return foreign(t.Tenant) })
 	view.Queues = slices.DeleteFunc(slices.Clone(r.Queues), func(v Visit) bool { return foreign(v.Tenant) })
+	view.Unrecorded = slices.DeleteFunc(slices.Clone(r.Unrecorded), foreign)
 	view.Reached, view.HiddenFrom = nil, ""
 	at := r.ReachedAt(tenant)
 	if at == nil {

@@ -3,6 +3,7 @@ package voicemail_test
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -153,7 +154,7 @@ func TestAMemberThatMayRunFromAnOldImageDoesNotExpireByItsLimit(t *testing.T) {
 	s.awaitDisks(1, 0)
 	s.restart(0, func(*member) {
 		s.mayBeOld.Store(true)
-		must(s.Commit(t.Context(), notes.Txn{Add: []notes.Addend{{Key: recording.UsedKey(notes.Tenant{Name: "beta"}), N: 1 << 50}}}))
+		must(s.Commit(t.Context(), notes.Txn{Add: []notes.Addend{{Key: recording.UsedKey(notes.Tenant{Name: "beta"}), N: math.MaxInt64}}}))
 		s.ahead.Store(int64(31 * 24 * time.Hour))
 	})
 	s.await("it has come to the next tenant", func() bool { return s.members[0].has("recordings_full") })

@@ -158,3 +158,20 @@ func TestLongRecordingsExpireWithoutAReadFromTheLeaderForEach(t *testing.T) {
 	s.start(0)
 	s.await("it is deleted", func() bool { return len(s.members[0].on("files")) == 0 })
 }
+
+func TestTheOperatorIsWarnedBeforeRecordingStops(t *testing.T) {
+	s := newSite(t, nil)
+	s.provisionRecording(directory.Tenant{RecordingMB: 10}, nil)
+	s.restart(0, func(m *member) {
+		m.mostFiles = 5
+		must(s.Commit(t.Context(), notes.Txn{Add: []notes.Addend{{Key: recording.UsedKey(notes.Tenant{Name: "acme"}), N: 8e6}}}))
+	})
+	for range 4 {
+		s.call("acme").speak().confirm()
+	}
+	leader := s.members[0]
+	s.await("the leader warns of the quota and of the files", func() bool { return leader.has("recordings_filling") && leader.has("sounds_filling") })
+	if leader.has("recordings_full") || leader.has("sounds_too_many") {
+		t.Error("recording has stopped already")
+	}
+}

@@ -1,6 +1,9 @@
 package directory
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 // Recording says which calls of a tenant, phone, number or queue are recorded. Where it is empty, the tenant's counts.
 type Recording string
@@ -12,7 +15,7 @@ const (
 	RecordNever    Recording = "never"
 )
 
-const defaultRecordingMB, maxRecordingMB = 10_000, 1_000_000_000
+const maxRecordingMB = 1_000_000_000
 
 var recordingForm = newForm(`always|on_demand|never`, "always, on_demand or never")
 
@@ -24,8 +27,13 @@ func (r Recording) With(other Recording) Recording {
 	return cmp.Or(other, r)
 }
 
-// RecordingQuota is how many bytes the tenant's recorded calls may take.
-func (t Tenant) RecordingQuota() int64 { return int64(cmp.Or(t.RecordingMB, defaultRecordingMB)) * 1e6 }
+// RecordingQuota is how many bytes the tenant's recorded calls may take. There is no limit unless one is set.
+func (t Tenant) RecordingQuota() int64 {
+	if t.RecordingMB == 0 {
+		return math.MaxInt64
+	}
+	return int64(t.RecordingMB) * 1e6
+}
 
 func (e *edit) checkRecording(at place, r Recording) {
 	e.optional(at, "record", string(r), recordingForm)

@@ -29,6 +29,7 @@ const (
 	unknown     trouble.Kind = "sounds_unknown"
 	setAside    trouble.Kind = "sounds_aside"
 	tooMany     trouble.Kind = "sounds_too_many"
+	filling     trouble.Kind = "sounds_filling"
 )
 
 // mostFiles is the number of files from which no call is recorded. Their notes take about 1 GiB of every member's memory.
@@ -112,6 +113,9 @@ func (k *Keeper) tendDisk(context.Context) (err error) {
 		k.health.end(disk.ErrFull)
 		return nil
 	}
+	if _, used := folder.Size(); err == nil && sounds.Filling(used, used+room) {
+		k.Troubles.Raise(filling, fmt.Sprintf("%s has room for only %d MB more of sound, after which no call is recorded and no message is taken", k.Dir, room/1e6))
+	}
 	k.health.end(err)
 	return err
 }
@@ -177,6 +181,8 @@ func (w *watcher) noteFull(ctx context.Context) error {
 	if most := cmp.Or(w.MostFiles, mostFiles); w.named.Load() >= most && known {
 		full = true
 		w.Troubles.Raise(tooMany, fmt.Sprintf("no call is recorded, since the cluster has reached its limit of %d sound files; delete recordings, or lower recording_days", most))
+	} else if sounds.Filling(w.named.Load(), most) {
+		w.Troubles.Raise(filling, fmt.Sprintf("the cluster has %d sound files, and records no call once it has %d", w.named.Load(), most))
 	}
 	note := notes.Note{Key: sounds.FullKey}
 	if full == w.hasNotes(sounds.FullKey) {

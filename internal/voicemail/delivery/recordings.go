@@ -19,7 +19,7 @@ import (
 	"stayline/internal/sounds"
 )
 
-const recordingsFull trouble.Kind = "recordings_full"
+const recordingsFull, recordingsFilling trouble.Kind = "recordings_full", "recordings_filling"
 
 func (c Config) catalog() catalog.Catalog {
 	return catalog.Catalog{Notebook: c.Mailboxes.Notebook, Files: c.Mailboxes.Files}
@@ -79,8 +79,11 @@ func (e *expirer) expiredRecordings(ctx context.Context, tenant notes.Tenant, li
 
 func (e *expirer) checkQuota(ctx context.Context, tenant notes.Tenant, settings directory.Tenant) {
 	page, _ := e.Copy.Find(ctx, notes.Named(recording.UsedKey(tenant))) // If it fails, so does the round.
-	if notes.Count(page.Value(recording.UsedKey(tenant))) >= settings.RecordingQuota() {
+	switch used, quota := notes.Count(page.Value(recording.UsedKey(tenant))), settings.RecordingQuota(); {
+	case used >= quota:
 		e.Troubles.Raise(recordingsFull, fmt.Sprintf("the calls of %s are not recorded, because its recordings fill its recording_mb", tenant.Name))
+	case sounds.Filling(used, quota):
+		e.Troubles.Raise(recordingsFilling, fmt.Sprintf("the recordings of %s take %d%% of its recording_mb, beyond which its calls are not recorded", tenant.Name, used/(quota/100)))
 	}
 }
 

@@ -1850,6 +1850,12 @@ components:
           type:
             - array
             - "null"
+        unrecorded:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         verification:
           type: string
       required:

@@ -76,7 +76,7 @@ const tenants = {
       fields: [
         record("Only where a phone, number or queue says so"),
         { path: "announce_recording", label: "Tell both ends when a recording begins", type: toggle },
-        { path: "recording_mb", label: "Room for recordings", type: amount("MB", "10000"), help: "An hour takes 58 MB." },
+        { path: "recording_mb", label: "Room for recordings", type: amount("MB", "no limit"), help: "An hour takes 58 MB." },
         { path: "recording_days", label: "Keep recordings for", type: amount("days", "Until deleted") },
         ...webhook("recording_webhook", "Recording", "It is told of each finished recording."),
       ],

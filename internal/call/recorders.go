@@ -253,6 +253,15 @@ func (rs *recorders) take(s *step, event Event) {
 	}
 }
 
+// left takes the last sign of a leg whose bill is closed. Silence after it may be speech that never came.
+func (rs *recorders) left(s *step, l *leg.Leg, sign time.Time) {
+	for _, r := range *rs {
+		if channel := slices.Index(r.Sides[:], l.ID); channel >= 0 && s.View.Level >= level.Four && r.Draft.Left(channel, sign, s.Now) {
+			r.store(s, false, true)
+		}
+	}
+}
+
 // track comes before a leg's spare anchor is given its Spec, since the end may be sending there.
 func (rs *recorders) track(l *leg.Leg, spec *media.Spec) {
 	if r := rs.of(l.Party.Tenant); r != nil && r.At == l.ID {

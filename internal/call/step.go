@@ -219,7 +219,8 @@ func (s *step) settleBills() {
 	open := false
 	for _, l := range s.Legs {
 		if l.Life.SettleCancel(l.Out != nil, s.Now); l.Life.Leaving() && s.On(l).Presence().Inquire() {
-			if left := s.closeBill(l); s.Transfer != nil && s.Transfer.By == l.ID {
+			left := s.closeBill(l)
+			if s.Recorders.left(s, l, left.At); s.Transfer != nil && s.Transfer.By == l.ID {
 				s.Transfer.Left, s.Bounds.Transferor = left.At, left
 			}
 			s.Note(leg.Witnessed) // Its anchor may now be removed, and the end told, so an heir could not learn the same again.

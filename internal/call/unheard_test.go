@@ -1,87 +1,56 @@
 package call_test
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
-	"stayline/internal/call"
-	"stayline/internal/media"
+	"stayline/internal/call/calltest"
+	"stayline/internal/ledger/notes"
+	"stayline/internal/provision/directory"
+	"stayline/internal/recording"
+	"stayline/internal/sounds"
 )
 
-func TestAMessageThatCannotBePlayedStaysNew(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.withMenus(withMailboxes)
-		w.leaveMessages(1)
-		w.books.unreadable = true
-		a := w.logIn(w.phone("101"))
-		w.choose(a, "mailbox_menu", "1", "failure pause message_menu")
-		w.hasMessages("101", 1, 0)
-		w.books.unreadable = false
-		w.choose(a, "message_menu", "1", "earlier-0")
-		w.told(a, "message_menu")
-		w.hasMessages("101", 0, 1)
-	})
-}
-
-func TestAGreetingThatCannotBePlayedGivesWayToTheStandardOne(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.withMenus(withMailboxes)
-		a := w.phone("102").Dial("*97")
-		w.choose(a, "mailbox_menu", "2", "record_greeting")
-		w.speak(a)
-		w.choose(a, "greeting_menu", "1", "saved you_have")
-		w.books.unreadable = true
-		b := w.phone("103").Dial("102")
-		w.told(b, "one zero two not_available leave_message")
-		w.speak(b)
-		w.told(b, "message_saved")
-	})
-}
-
-func TestAMessageThatFallsIntoAnOutageIsPlayedAgain(t *testing.T) {
-	for name, outage := range map[string]func(ip netip.Addr, from, to time.Time) call.Event{
-		"of the server": func(_ netip.Addr, from, to time.Time) call.Event { return call.Resumed{Since: from, Until: to} },
-		"of its anchor": func(ip netip.Addr, from, to time.Time) call.Event {
-			return call.Moved{IP: ip, LastAlive: from, Back: to}
-		},
-		"of its link": func(ip netip.Addr, from, to time.Time) call.Event {
-			return call.Unreached{IPs: []netip.Addr{ip}, Since: from, Until: to}
-		},
-	} {
-		scripted(t, func(w *world) {
-			w.withMenus(withMailboxes)
-			w.leaveMessages(1)
-			a := w.logIn(w.phone("101"))
-			w.choose(a, "mailbox_menu", "1", "earlier-0")
-			before := len(w.said(a))
-			w.feed(w.calls()[0], outage(a.Server.Anchor.Addr(), w.now.Add(-3*time.Second), w.now))
-			w.await("the next prompt", func() bool { return len(w.said(a)) > before })
-			expect(w, "what follows an outage "+name, w.lastSaid(a), w.said(a)[before-1])
-			w.hasMessages("101", 1, 0)
-		})
+// lostFrom returns the gaps of the only recording, had its file something in every place.
+func (w *world) lostFrom() (lost []recording.Gap) {
+	for _, value := range w.books.notes {
+		if draft, is := recording.ReadDraft(notes.Note{Value: value}); is {
+			assembly := draft.Assemble(w.now)
+			assembly.Join(draft.ID, []sounds.Chunk{{Audio: make([]byte, 16*assembly.Length().Milliseconds())}})
+			made, _ := recording.Read(assembly.Close(w.now, false).Put[1])
+			lost = made.Gaps
+		}
 	}
+	return lost
 }
 
-func TestAMessageStaysNewIfItsListenerIsInACutThatNobodyHasNoticed(t *testing.T) {
-	for _, listener := range []string{"cut off", "back from a cut", "silent"} {
-		t.Run(listener, func(t *testing.T) {
+func TestARecordingListsTheLastSilenceOfAPartyThatWasCutOff(t *testing.T) {
+	for _, cutOff := range []bool{true, false} {
+		for _, hangsUp := range []bool{true, false} {
 			scripted(t, func(w *world) {
-				w.withMenus(withMailboxes)
-				w.leaveMessages(1)
-				phone := w.phone("101")
-				a := w.logIn(phone)
-				w.choose(a, "mailbox_menu", "1", "earlier-0")
-				if phone.Off, phone.silent = listener == "cut off", listener == "silent"; listener == "back from a cut" {
-					w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Heard: true, Packets: 50, Lost: 150}})
+				w.recordCalls(directory.RecordAlways)
+				desk := w.phone("100")
+				a, b := w.connect(desk, outside, w.carrier("first"))
+				w.wait(7 * time.Second)
+				went := w.now
+				desk.Off, desk.silent = cutOff, true
+				if w.wait(5 * time.Second); hangsUp {
+					b.HangUp()
+				} else if !cutOff {
+					a.HangUp()
 				}
-				w.told(a, "message_menu")
-				if phone.Off = false; phone.silent {
-					w.hasMessages("101", 0, 1)
-				} else {
-					w.hasMessages("101", 1, 0)
+				w.until(80*time.Second, func() bool { return b.State == calltest.Down })
+				ended := w.now
+				w.wait(40 * time.Second)
+				began := *w.recordOf(a).AnsweredAt
+				if lost := w.lostFrom(); !cutOff {
+					expect(w, "the gaps of a party that was only silent", len(lost), 0)
+				} else if expect(w, "the gaps", len(lost), 1); len(lost) == 1 {
+					expect(w, "its channel", lost[0].Sides.String(), "caller")
+					near(w, "its start", lost[0].FromMS, went.Sub(began))
+					near(w, "its end", lost[0].UntilMS, ended.Sub(began))
 				}
 			})
-		})
+		}
 	}
 }

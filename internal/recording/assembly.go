@@ -40,6 +40,7 @@ type Gap struct {
 type Assembly struct {
 	recording Recording
 	marked    []Gap
+	unheard   []Gap
 	parts     []assembled
 }
 
@@ -52,6 +53,10 @@ type assembled struct {
 func (d *Draft) Assemble(now time.Time) *Assembly {
 	length := d.lengthMS(now)
 	a := &Assembly{recording: Recording{Heading: d.Heading, LengthMS: length}, parts: make([]assembled, 1+max(0, length*bytesPerMS-1)/media.PartBytes)}
+	for _, gap := range d.Unheard {
+		gap.UntilMS = min(gap.UntilMS, length)
+		a.unheard = append(a.unheard, gap)
+	}
 	for i, mark := range d.Marks {
 		gap := Gap{FromMS: mark.MS, UntilMS: length, Reason: mark.Reason, Sides: Both}
 		if i+1 < len(d.Marks) {
@@ -172,7 +177,7 @@ func byStart(a, b Gap) int { return cmp.Compare(a.FromMS, b.FromMS) }
 // lost returns where sound is absent though no mark says so.
 func (a *Assembly) lost() (lost []Gap) {
 	for channel := range media.Channels {
-		var absent []Gap
+		absent := slices.DeleteFunc(slices.Clone(a.unheard), func(g Gap) bool { return g.Sides != 1<<channel })
 		for _, part := range a.parts {
 			absent = append(absent, part.absent[channel]...)
 		}

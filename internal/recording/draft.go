@@ -57,6 +57,8 @@ type Heading struct {
 type Draft struct {
 	Heading `cbor:"1,keyasint" level:"2"`
 	Marks   []Mark `cbor:"2,keyasint,omitempty" level:"2"`
+	// Unheard has the stretches from a party's last sign until it was taken out of the call.
+	Unheard []Gap `cbor:"3,keyasint,omitempty" level:"4"`
 }
 
 // draftSign begins the note of a Draft, and that of no other kind.
@@ -115,6 +117,19 @@ func (d *Draft) Mark(now time.Time, reason Reason) bool {
 		next.MS = max(next.MS, d.Marks[len(d.Marks)-1].MS)
 	}
 	d.Marks = append(d.Marks[max(0, len(d.Marks)+1-maxMarks):], next)
+	return true
+}
+
+// leastUnheardMS is how closely the time of a party's leaving is known.
+const leastUnheardMS = 1000
+
+// Left takes the last sign of a channel's party who has left the call, and reports whether the file may lack its speech since.
+func (d *Draft) Left(channel int, sign, now time.Time) bool {
+	gap := Gap{FromMS: max(0, int64(media.InstantOf(sign)-d.At)), UntilMS: d.lengthMS(now), Reason: Lost, Sides: 1 << channel}
+	if gap.UntilMS-gap.FromMS <= leastUnheardMS || len(d.Unheard) == maxLost {
+		return false
+	}
+	d.Unheard = append(d.Unheard, gap)
 	return true
 }
 

@@ -11,7 +11,7 @@ import (
 //	byte 0    16       17      18     19      20     24          28
 //	     id | speaks | hears | play | codec | SSRC | timestamp | payload
 //
-// The two flags are the highest bits of hears.
+// The flags Records and Sifted are the highest bits of hears, and Missed is that of the codec.
 type Frame struct {
 	ID            media.MixID
 	Speaks, Hears media.MixChannels
@@ -22,12 +22,15 @@ type Frame struct {
 	SSRC, Timestamp uint32
 	// An anchor that Records is sent a second frame with each that has Unrecorded speech. That one is Sifted of it, and is not played.
 	Records, Sifted bool
-	Payload         []byte
+	// Missed says, beside an Account, that the end's silence is not explained. It needs level 4.
+	Missed  bool
+	Payload []byte
 }
 
-const recordsFlag, siftedFlag = 0x80, 0x40
+const recordsFlag, siftedFlag, missedFlag = 0x80, 0x40, 0x80
 
 // Lack returns the last stretch in which a mixer's frames lacked some party's speech, as their Timestamps. Several frames repeat it.
+// One that reaches to the frame itself is still open, and is void if the next frames have none.
 func (f *Frame) Lack() (from, until uint32) {
 	return f.Timestamp - f.SSRC>>16, f.Timestamp - f.SSRC&0xffff
 }
@@ -50,7 +53,11 @@ func (f *Frame) AppendTo(b []byte) []byte {
 	if f.Sifted {
 		hears |= siftedFlag
 	}
-	b = append(append(b, f.ID[:]...), byte(f.Speaks), hears, byte(f.Play), byte(f.Codec))
+	codec := byte(f.Codec)
+	if f.Missed {
+		codec |= missedFlag
+	}
+	b = append(append(b, f.ID[:]...), byte(f.Speaks), hears, byte(f.Play), codec)
 	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, f.SSRC), f.Timestamp), f.Payload...)
 }
 
@@ -61,7 +68,7 @@ func Parse(b []byte) (_ Frame, ok bool) {
 	}
 	return Frame{
 		ID: media.MixID(b), Speaks: media.MixChannels(b[16]), Hears: media.MixChannels(b[17] &^ (recordsFlag | siftedFlag)),
-		Records: b[17]&recordsFlag != 0, Sifted: b[17]&siftedFlag != 0, Play: media.Codec(b[18]), Codec: media.Codec(b[19]),
-		SSRC: binary.BigEndian.Uint32(b[20:]), Timestamp: binary.BigEndian.Uint32(b[24:]), Payload: b[HeaderSize:],
+		Records: b[17]&recordsFlag != 0, Sifted: b[17]&siftedFlag != 0, Play: media.Codec(b[18]), Codec: media.Codec(b[19] &^ missedFlag),
+		Missed: b[19]&missedFlag != 0, SSRC: binary.BigEndian.Uint32(b[20:]), Timestamp: binary.BigEndian.Uint32(b[24:]), Payload: b[HeaderSize:],
 	}, true
 }

@@ -17,6 +17,7 @@ type mix struct {
 	seats    []*seat
 	byAnchor map[netip.AddrPort]*seat
 	speakers []*seat
+	missed   []*seat
 	// shared has what the other seats hear, once for each codec and set of channels.
 	shared []*output
 	sifted output
@@ -32,6 +33,7 @@ type seat struct {
 	play          media.Codec
 	keptAt        uint32
 	records       bool
+	missed        bool // Its anchor cannot explain its silence.
 	tally         *tally
 	// Its frames tell of the lack until toldUntil. Like since, those are times of the mix.
 	lack             stretch
@@ -54,7 +56,7 @@ func (x *mix) hear(from netip.AddrPort, f *Frame, frame uint32) {
 		s.voice, s.level, s.samples = nil, 0, [frameSize]int16{}
 	}
 	s.speaks, s.hears, s.play, s.records, s.keptAt = f.Speaks, f.Hears, f.Play, f.Records, frame
-	if len(f.Payload) == 0 {
+	if s.missed = f.Missed && f.Speaks&media.Unrecorded == 0; len(f.Payload) == 0 {
 		x.lacks(s, x.tallies.settle(s.tally, f, x.now))
 	} else if s.speaks != 0 {
 		if s.voice == nil {
@@ -78,6 +80,20 @@ func (x *mix) lacks(speaker *seat, lost stretch) {
 	}
 }
 
+// lackOf returns what a seat is to be told. Without a loss, that is the time since it has heard a party who is missed.
+func (x *mix) lackOf(s *seat) (lack stretch) {
+	if x.now < s.toldUntil {
+		return s.lack
+	}
+	s.lack = stretch{}
+	for _, other := range x.missed {
+		if other != s && other.speaks&s.hears != 0 {
+			lack = lack.with(stretch{max(other.tally.spokeAt, s.since, x.now-longestLack), x.now})
+		}
+	}
+	return lack
+}
+
 // advance goes on to the next frame, after so many that are left out. In those, no anchor could keep its seat or be told of a lack.
 func (x *mix) advance(frames uint32) {
 	if x.now += int(frames) + 1; frames == 0 {
@@ -92,6 +108,14 @@ func (x *mix) advance(frames uint32) {
 }
 
 func (x *mix) expire(frame uint32) {
+	x.missed = x.missed[:0]
+	for _, s := range x.seats {
+		if s.missed && frame-s.keptAt > keptFrames { // It has gone, and nothing will show whether it spoke.
+			x.lacks(s, stretch{s.tally.spokeAt, x.now})
+		} else if s.missed {
+			x.missed = append(x.missed, s)
+		}
+	}
 	x.seats = slices.DeleteFunc(x.seats, func(s *seat) bool {
 		if frame-s.keptAt <= keptFrames {
 			return false
@@ -130,11 +154,8 @@ func (x *mix) play(where place, frame uint32, send Send) (load int) {
 			load += out.encode(samples, s.play)
 			out.frame, out.speaks = frame, speaks
 		}
-		if x.now >= s.toldUntil {
-			s.lack = stretch{}
-		}
 		x.out = Frame{ID: where.id, Speaks: out.speaks, Hears: s.hears, Codec: s.play, Timestamp: frame, Payload: out.payload}
-		if x.out.setLack(s.lack, x.now); len(out.payload) > 0 {
+		if x.out.setLack(x.lackOf(s), x.now); len(out.payload) > 0 {
 			send(where.at, s.anchor, &x.out)
 		}
 		if s.records && out.speaks&media.Unrecorded != 0 {

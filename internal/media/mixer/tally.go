@@ -8,7 +8,7 @@ import (
 // Times and lengths are in frames.
 const (
 	// shortestLack is more than a few lost packets.
-	shortestLack, longestLack = 5, 3000
+	shortestLack, longestLack = 5, 6000
 	// lackRepeats is how many of a listener's frames tell of a lack.
 	lackRepeats = 10
 )

@@ -121,3 +121,29 @@ func TestAMixerThatStallsStillTellsOfAnEarlierLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissedPartysLackIsOpenUntilItSpeaksOrHasGone(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		m := meeting{Mixer: New()}
+		listener, speaker := m.add(media.PCMU, 300), m.add(media.PCMU, 500)
+		var open, closed uint32 // The longest of each.
+		for frame := uint32(1); frame < 300; frame++ {
+			if m.Hear(listener.anchor, here, listener.next(frameSize)); frame <= 10 || frame > 100 && returns {
+				m.Hear(speaker.anchor, here, speaker.next(frameSize))
+			} else if frame <= 100 {
+				account := Frame{ID: speaker.ID, Speaks: media.Floor, SSRC: 1, Timestamp: 10, Missed: frame > 60}
+				m.Hear(speaker.anchor, here, account.AppendTo(nil))
+			}
+			m.Tick(frame, func(_ netip.Addr, to netip.AddrPort, f *Frame) {
+				if from, until := f.Lack(); to == listener.anchor && until == frame {
+					open = max(open, until-from)
+				} else if to == listener.anchor {
+					closed = max(closed, until-from)
+				}
+			})
+		}
+		if open < 90 || (closed >= 90) == returns {
+			t.Errorf("a party who returns (%v) left an open lack of %d frames and a final one of %d", returns, open, closed)
+		}
+	}
+}

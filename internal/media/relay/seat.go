@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
 	"stayline/internal/media/mixer"
@@ -37,6 +38,7 @@ type seat struct {
 	offset       uint32
 	press        press
 	account      mixer.Account
+	presence     packet.Presence
 	lack         [2]uint32 // The last that was recorded.
 }
 
@@ -70,7 +72,7 @@ func (a *anchor) speak(p packet.RTP, w *worker) {
 		codec = media.NoCodec
 	}
 	audible := a.spec.Mix.Speaks != 0 && !a.orders.holds && (!a.prompting() || a.orders.peer.IsValid())
-	if a.seat.account.Follow(p, audible, codec != media.NoCodec) {
+	if a.seat.presence.Hear(p, w.now); a.seat.account.Follow(p, audible, codec != media.NoCodec) {
 		a.renderAccount(w)
 	}
 	if codec == media.NoCodec || !audible {
@@ -82,8 +84,12 @@ func (a *anchor) speak(p packet.RTP, w *worker) {
 }
 
 func (a *anchor) renderAccount(w *worker) {
-	a.seat.keptAt = w.now
-	a.tellMixer(a.seat.account.Frame(), w)
+	s, f := a.seat, a.seat.account.Frame()
+	if s.presence.Sign(a.heard); a.orders.holds || a.spec.Mix.Speaks == 0 {
+		s.presence = packet.Presence{}
+	}
+	s.keptAt, f.Missed = w.now, s.presence.Missed(w.now) > 0 && w.routes.view.Level >= level.Four
+	a.tellMixer(f, w)
 }
 
 func (a *anchor) tellMixer(f mixer.Frame, w *worker) {

@@ -56,7 +56,9 @@ func (a *anchor) recordMixed(f *mixer.Frame, w *worker) {
 	if !a.recordsMix() || a.orders.deaf {
 		return
 	}
-	if from, until := f.Lack(); from != until && a.seat.lack != [2]uint32{from, until} {
+	if from, until := f.Lack(); until == f.Timestamp {
+		a.conversation.Lacks(time.Duration(until-from) * music.FrameTime)
+	} else if a.seat.lack != [2]uint32{from, until} {
 		a.seat.lack = [2]uint32{from, until}
 		a.conversation.Lacked(time.Duration(f.Timestamp-from)*music.FrameTime, time.Duration(f.Timestamp-until)*music.FrameTime)
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/zaf/g711"
 
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/music"
 	"stayline/internal/media/packet"
@@ -218,5 +220,24 @@ func TestAConvertedPeerIsRecordedDuringAWhisper(t *testing.T) {
 		time.Sleep(music.FrameTime)
 		audio, _ := st.heard()
 		return slices.ContainsFunc(audio, func(code byte) bool { return g711.DecodeUlawFrame(code) > 1000 })
+	})
+}
+
+func TestARoomsRecordingListsAPartyThatNeverReturns(t *testing.T) {
+	t.Parallel()
+	s, tb := newSite(t), &table{t: t}
+	st, x := newStudio(s)
+	s.change(func(v *cluster.View) { v.Level = level.Four })
+	listener := tb.seat(s, x, roomAt(x, "a"))
+	tb.ends = append(tb.ends, s.answered(x, func(spec *media.Spec) { spec.Call, spec.Mix = "other", roomAt(x, "a") }))
+	st.record(listener)
+	tb.hears(0b10, 0b01)
+	eventually(t, "a loss that is marked when the recording stops", func() bool {
+		time.Sleep(10 * music.FrameTime)
+		listener.spec.Track.Paused = !listener.spec.Track.Paused
+		listener.install()
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		return slices.ContainsFunc(st.chunks, func(c sounds.Chunk) bool { return media.MarksLoss(c.Audio) && len(c.Audio) > 2*media.SampleRate })
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
@@ -80,4 +81,30 @@ func TestAPromptHidesNeitherSpeechNorItsLoss(t *testing.T) {
 			t.Errorf("the frames of both, of the callee and of the prompt, and the gaps: %s", got)
 		}
 	})
+}
+
+func TestAFinalSilenceIsListedUnlessItsSenderGoesOnReporting(t *testing.T) {
+	for lastReport, want := range map[int]string{250: "[]", 50: "[{3020 11980 lost caller}]"} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := &sender{ssrc: 1, code: 0x20}, &sender{ssrc: 2, code: 0x30}
+			made, _ := recordFrames(t, func(step int, c *Conversation) {
+				for frame := 3 * step; frame < 3*step+3; frame++ {
+					if frame%3 > 0 {
+						time.Sleep(packetTime)
+					}
+					switch c.Heard(far.next(frame, media.TypePCMU, frameSize)); {
+					case frame < 10:
+						c.Said(near.next(frame, media.TypePCMU, frameSize))
+					case frame == 10:
+						c.Said(near.next(frame, typeComfortNoise, 1))
+					case frame%150 == 0 && step <= lastReport:
+						c.Reported(true)
+					}
+				}
+			})
+			if gaps := fmt.Sprint(made.Shown().Gaps); gaps != want {
+				t.Errorf("with reports until step %d the gaps are %s", lastReport, gaps)
+			}
+		})
+	}
 }

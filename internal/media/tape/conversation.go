@@ -19,6 +19,8 @@ const (
 	lateTurn         = int64(3 * conversationTurn / sampleTime)
 	// maxHush bounds the suppressed silence that is filled in afterwards, and so a chunk.
 	maxHush = 30 * media.SampleRate
+	// longestMissed bounds the final silence that is marked. A party that is cut off is cleared sooner.
+	longestMissed = 2 * time.Minute
 	// A loss of leastMarked is worth a mark.
 	leastMarked, packetLength = 5 * packetLength, int64(packetTime / sampleTime)
 	// A payload of up to wordless bytes is a key (RFC 4733), or a codec's mark for silence.
@@ -41,6 +43,8 @@ type Conversation struct {
 	waiting [media.Channels]backlog
 	played  backlog // Of prompts.
 	lacked  []span  // By a mixer.
+	lacking span    // By it, unless a party who is missed turns out to have been silent.
+	senders [media.Channels]packet.Presence
 	mixed   mixed
 	keyed   [media.Channels]bool // The last packet was a key's.
 }
@@ -81,6 +85,17 @@ func (c *Conversation) Heard(p packet.RTP) { c.hear(c.far(), p, false) }
 // HeardIn is Heard for a packet whose payload type is not of the end's own session.
 func (c *Conversation) HeardIn(codec media.Codec, p packet.RTP) { c.take(c.far(), codec, p, false) }
 
+// Reported takes the arrival of RTCP, which shows that its sender is there.
+func (c *Conversation) Reported(fromEnd bool) {
+	channel := c.far()
+	if fromEnd {
+		channel ^= 1
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.senders[channel].Sign(time.Since(c.zero))
+}
+
 // far is the channel of what the end is sent.
 func (c *Conversation) far() uint8 { return c.track.Channel&1 ^ 1 }
 
@@ -98,6 +113,7 @@ func (c *Conversation) take(channel uint8, codec media.Codec, p packet.RTP, mute
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keyed[channel] = keyed
+	c.senders[channel].Hear(p, time.Since(c.zero))
 	if !c.waiting[channel].add(p, codec, c.zero) {
 		lostAudio.Add(packetTime.Seconds())
 	}
@@ -118,6 +134,7 @@ func (c *Conversation) run() {
 			more = false
 		}
 	}
+	c.markFinalSilence()
 	for i := range c.channels {
 		c.channels[i].cutOff()
 	}
@@ -159,6 +176,19 @@ func (c *Conversation) turn(goesOn bool) {
 	}
 	c.prompts.unload(chunk, int(c.far()))
 	c.store(chunk.Parts())
+}
+
+// markFinalSilence marks what no later packet will tell from a loss, where presumed silence or other voices fill its place.
+func (c *Conversation) markFinalSilence() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Since(c.zero)
+	for i := range c.channels {
+		if from := int64((now - min(c.senders[i].Missed(now), longestMissed)) / sampleTime); c.channels[i].covered > c.channels[i].reached {
+			c.channels[i].mark(span{from, int64(now / sampleTime)})
+		}
+	}
+	c.channels[c.far()].mark(c.lacking)
 }
 
 func (c *Conversation) storeLosses() {

@@ -56,6 +56,14 @@ func (c *Conversation) Mixed(p packet.RTP) {
 	}
 }
 
+// Lacks says that a mixer's frames may have lacked some party's speech for so long. That is listed if the recording stops so.
+func (c *Conversation) Lacks(since time.Duration) {
+	now := time.Since(c.zero)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lacking = span{int64((now - since) / sampleTime), int64(now / sampleTime)}
+}
+
 // Lacked says that a mixer's frames lacked some party's speech, from so long ago until so long ago.
 func (c *Conversation) Lacked(from, until time.Duration) {
 	now := time.Since(c.zero)

@@ -216,9 +216,12 @@ func TestFeatureServersEmergencyCallHasTheExtensionsLocation(t *testing.T) {
 
 func TestExtensionThatIsAnEmergencyNumberRingsWhenProvisioningNamesIt(t *testing.T) {
 	scripted(t, func(w *world) {
-		w.provision(func(f *directory.File) {
-			f.Emergency = append(f.Emergency, directory.Emergency{Number: "102", Trunks: []string{"first"}})
-		})
+		backup := directory.Change{File: provisioning(), Restored: true} // No other change may give 102 both meanings.
+		backup.File.Emergency = append(backup.File.Emergency, directory.Emergency{Number: "102", Tenant: "acme", Trunks: []string{"first"}})
+		var err error
+		if w.dir, _, err = directory.Open(nil).With(backup); err != nil {
+			t.Fatal(err)
+		}
 		carrier, desk, other := w.carrier("first"), w.phone("102"), w.phone("100")
 		a, b := w.connect(carrier, "+13125550200", desk)
 		other.OnCall = func(c *calltest.Call) { w.after(time.Second, func() { c.Refuse(486, "") }) }

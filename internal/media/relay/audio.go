@@ -111,6 +111,7 @@ func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packe
 		strangers.Inc()
 		return nil
 	}
+	a.recordReport(true)
 	if a.noteReception(p, w.now); a.srtp != nil {
 		a.srtp.out.Restore(p)
 	}
@@ -135,6 +136,7 @@ func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 	}
 	switch kind := packet.Classify(e.Data); {
 	case kind == packet.IsRTCP:
+		a.recordReport(false)
 	case kind == packet.Other, a.orders.deaf:
 		return false
 	case a.prompting() || a.ringing.insists(w.now):

@@ -45,6 +45,13 @@ func (a *anchor) recordHeard(p packet.RTP) {
 	}
 }
 
+// recordReport runs under the anchor's lock, for RTCP from the end or for it.
+func (a *anchor) recordReport(fromEnd bool) {
+	if a.conversation != nil {
+		a.conversation.Reported(fromEnd)
+	}
+}
+
 // recordsMix is false for an end that may hear whispers, since a customer may be given its recording. That has its peer's speech instead.
 func (a *anchor) recordsMix() bool {
 	return a.conversation != nil && a.spec.Mix.Hears&media.Whisper == 0

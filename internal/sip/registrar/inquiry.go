@@ -92,12 +92,8 @@ func (r *Registrar) Answered(answer *sipgo.Response, flow sip.Flow) {
 		return
 	}
 	q := s.inquiry
-	if q.id = ""; !q.showsStranger(s, answer) {
-		return
-	}
-	delete(r.seats, flow)
-	if r.oust(s); r.cfg.Vacated != nil {
-		r.cfg.Vacated(flow)
+	if q.id = ""; q.showsStranger(s, answer) {
+		r.vacate(s)
 	}
 }
 

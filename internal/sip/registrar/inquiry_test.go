@@ -94,3 +94,32 @@ func TestAGatewaysOwnLineLeavesItsPhonesRegistered(t *testing.T) {
 		t.Errorf("calls go to %q", n.bound())
 	}
 }
+
+func TestALikePhoneThatEndsAPortsSilenceEndsItsBindings(t *testing.T) {
+	// In each step the port answers keep-alives for 90 s, is silent for 40 s, or has an extension register.
+	for steps, want := range map[string]string{
+		"answers silent 500":         "500",
+		"answers silent 500 100":     "100 500", // One phone has restarted with a second line.
+		"answers silent 100 500":     "100 500",
+		"answers silent answers 500": "100 500",
+		"silent silent silent 500":   "100 500", // It ignores keep-alives.
+		"answers 500":                "100 500",
+		"500":                        "100 500", // These are the bytes of TestALikePhoneOnAnothersPortGetsNoneOfItsCalls.
+	} {
+		n, first := newNATPort(t, firstAddress), phoneAt(x, 4002)
+		first.Flow.Remote = netip.MustParseAddrPort(firstAddress)
+		for step := range strings.FieldsSeq(steps) {
+			switch n.silent = step == "silent"; step {
+			case "answers":
+				n.Advance(90 * time.Second)
+			case "silent":
+				n.Advance(40 * time.Second)
+			default:
+				n.registers(map[string]*siptest.Phone{"100": first, "500": n.stranger}[step], "one make")
+			}
+		}
+		if n.Advance(2 * time.Second); n.bound() != want || !strings.Contains(want, n.seated) {
+			t.Errorf("%s: calls go to %q and lamps to %q, want %q", steps, n.bound(), n.seated, want)
+		}
+	}
+}

@@ -43,6 +43,7 @@ type Flows interface {
 	Forget(flow sip.Flow)
 	Awaited(flow sip.Flow) bool
 	KeepAlive(flow sip.Flow, contact string) (again time.Duration)
+	Silent(flow sip.Flow) bool
 }
 
 // Config is what a Registrar needs.

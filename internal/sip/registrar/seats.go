@@ -15,6 +15,7 @@ type seat struct {
 	entries []*entry
 	ousted  bool // Another device has the flow, so these bindings are to be removed.
 	inquiry *inquiry
+	mapping mapping
 }
 
 // sit gives an entry the seat of its binding, and ousts the earlier of two devices on one flow.
@@ -53,12 +54,28 @@ func (r *Registrar) oust(s *seat) {
 	})
 }
 
-// recognise completes a request's sign, so that an heir can tell from the bindings alone which are one device's.
-func (r *Registrar) recognise(flow sip.Flow, sign Sign) Sign {
-	if present := r.seats[flow]; present != nil && present.device.Made(sign) {
-		return present.device.Complete(sign)
+// vacate ousts a seat that has no successor yet.
+func (r *Registrar) vacate(s *seat) {
+	delete(r.seats, s.flow)
+	if r.oust(s); r.cfg.Vacated != nil {
+		r.cfg.Vacated(s.flow)
 	}
-	return sign
+}
+
+// recognise completes a request's sign, so that an heir can tell from the bindings alone which are one device's. A new
+// line is taken for the same device's, unless it is the first to register since the NAT's mapping lapsed.
+func (r *Registrar) recognise(flow sip.Flow, sign Sign) Sign {
+	present := r.seats[flow]
+	switch {
+	case present == nil || !present.device.Made(sign):
+		return sign
+	case present.device.Has(sign):
+		present.mapping.silentAt = time.Time{}
+	case present.mapping.justLapsed(r.cfg.Loop.Now()) && !present.device.public && len(present.entries) <= maxLines:
+		r.vacate(present)
+		return sign
+	}
+	return present.device.Complete(sign)
 }
 
 func (e *entry) ousted() bool { return e.seat != nil && e.seat.ousted }

@@ -145,6 +145,7 @@ func (r *Registrar) deprovisioned(e *entry, now time.Time) bool {
 func (r *Registrar) tend(e *entry) time.Duration {
 	switch {
 	case e.Flow.Transport == sip.UDP: // A NAT need not show, since its phone may name the public address.
+		e.seat.mapping.note(r.cfg.Loop.Now(), r.cfg.Flows.Silent(e.Flow))
 		return r.cfg.Flows.KeepAlive(e.Flow, e.URI)
 	case !r.cfg.Flows.Connected(e.Flow):
 		// The reset of a connection that closed here may have been lost, as it is while the gate is shut.

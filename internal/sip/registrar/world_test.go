@@ -68,6 +68,7 @@ type world struct {
 	keptAlive       map[string]int
 	// sharesPorts lets the registrar ask who answers on a port, beside its responses.
 	sharesPorts bool
+	silent      bool // No phone answers keep-alives.
 }
 
 func newWorld(t *testing.T) *world {
@@ -142,6 +143,7 @@ func (w *world) later(f func()) { w.After(max(storeDelay, w.outageEnds.Sub(w.Now
 func (w *world) Connected(flow sip.Flow) bool         { return flow != w.closed }
 func (w *world) Sequence(sip.Flow) sip.Sequence       { return w.sequence }
 func (w *world) Reset(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
+func (w *world) Silent(sip.Flow) bool                 { return w.silent }
 func (w *world) Awaited(flow sip.Flow) bool           { return flow == w.awaited }
 func (w *world) Registered(flow sip.Flow)             { delete(w.resets, flow) }
 

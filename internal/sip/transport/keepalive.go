@@ -70,13 +70,7 @@ func (t *Transport) KeepAlive(flow sip.Flow, contact string) time.Duration {
 	if s == nil {
 		return probeAfter
 	}
-	s.mu.Lock()
-	last, heard := s.heard.Get(flow.Remote)
-	s.mu.Unlock()
-	if !heard {
-		last = s.since.Add(-probeAfter) // An heir cannot know how long the phone had been quiet.
-	}
-	quiet := clock.Now().Sub(last)
+	quiet := s.quietFor(flow.Remote)
 	if quiet < probeAfter {
 		return probeAfter - quiet
 	}
@@ -89,6 +83,22 @@ func (t *Transport) KeepAlive(flow sip.Flow, contact string) time.Duration {
 		return probeAgain
 	}
 	return probeAfter
+}
+
+// Silent reports whether a phone on UDP has sent nothing for so long that its NAT may have given up the mapping.
+func (t *Transport) Silent(flow sip.Flow) bool {
+	s := t.siteOf(flow)
+	return s != nil && s.quietFor(flow.Remote) >= natTimeout
+}
+
+func (s *site) quietFor(remote netip.AddrPort) time.Duration {
+	s.mu.Lock()
+	last, heard := s.heard.Get(remote)
+	s.mu.Unlock()
+	if !heard {
+		last = s.since.Add(-probeAfter) // An heir cannot know how long the phone had been quiet.
+	}
+	return clock.Now().Sub(last)
 }
 
 func answersKeepAlive(message sipgo.Message) bool {

@@ -6,7 +6,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/codes"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/path"
@@ -83,9 +82,9 @@ func inbound(dir directory.Directory, trunk directory.Trunk, req *sipgo.Request,
 	return routing.Inbound(dir, trunk, addressed, to)
 }
 
-// hiddenNumber returns that of a carrier's caller who withholds it. Below level 3 a member might show it to the tenant.
+// hiddenNumber returns that of a carrier's caller who withholds it.
 func (s *step) hiddenNumber(caller *leg.Leg, req *sipgo.Request) string {
-	if !caller.Party.Withheld || caller.Trunk == "" || s.View.Level < level.Three {
+	if !caller.Party.Withheld || caller.Trunk == "" {
 		return ""
 	}
 	trunk, _ := s.Directory.Trunk(caller.Trunk)
@@ -143,16 +142,16 @@ func (s *step) invited(e Invited) {
 	default:
 		s.Excused = plain.Status != 0
 		l.In.TakeFirst(s.On(l), req, offer)
-		ambiguous := meant.PicksUp && target.Emergency && s.Emergency && s.mayRunScripts()
+		ambiguous := meant.PicksUp && target.Emergency && s.Emergency
 		if ambiguous && !s.Excused && !l.Deaf() {
 			s.startScript(l, choiceFor(meant), target, &dialler{Hops: hops - 1, Location: locationIn(req)})
 			return
 		}
-		if status, is := queue.Codes[meant.Code.Kind]; is && s.mayRunScripts() {
+		if status, is := queue.Codes[meant.Code.Kind]; is {
 			s.startScript(l, program{Login: &queue.Login{Status: status}}, target, &dialler{})
 			return
 		}
-		if target.Kind == routing.Setting && s.mayRunScripts() {
+		if target.Kind == routing.Setting {
 			s.startScript(l, program{Change: &codes.Change{Code: meant.Code}}, target, &dialler{})
 			return
 		}

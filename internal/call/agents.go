@@ -12,7 +12,7 @@ import (
 
 // occupy has a leg keep an agent busy. It does not ask whether the tenant has an agent of that name, which could change during the call.
 func (s *step) occupy(l *leg.Leg, tenant, agent string) {
-	if agent == "" || tenant == "" || !s.mayRunScripts() || !s.Directory.HasQueues(tenant) {
+	if agent == "" || tenant == "" || !s.Directory.HasQueues(tenant) {
 		return
 	}
 	if name := notes.TenantOf(s.Directory, tenant).Agent(agent); !slices.Contains(l.Place.Occupies, name) {

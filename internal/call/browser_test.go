@@ -9,7 +9,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
 	"stayline/internal/media/webrtc"
@@ -178,14 +177,6 @@ func TestABrowserWhoseOfferWasCrossedIsAskedForAnotherBeforeItsAnswer(t *testing
 		expect(w, "which re-INVITEs had offers", fmt.Sprint(offered), "[true false]")
 		w.holds(a, b)
 		w.await("the takeover's re-INVITE", func() bool { return a.Reinvites == 1 })
-	})
-}
-
-func TestWebRTCIsRefusedBeforeLevelTwo(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.view.Level = level.One
-		w.phone("101")
-		w.refused(w.browser("100").Dial("101"), 488, "incompatible")
 	})
 }
 

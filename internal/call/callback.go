@@ -75,9 +75,6 @@ func (s *step) callbackTaken(agent *leg.Leg, listedAs string) {
 	case agent.Party.Tenant != tenant.Name:
 		s.Script.Alias = listedAs
 	}
-	if s.View.Level < level.Three { // An heir would not know that the ticket is still there.
-		s.calledBack()
-	}
 }
 
 // owedCallback returns nil unless an agent has taken a call-back whose caller has yet to be reached.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
 )
@@ -113,31 +112,4 @@ func TestACallForHelpDoesNotPickUpTheCallThatRings(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestBelowLevel2DigitsWithBothMeaningsFollowWhatRings(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.view.Level = level.One
-		carrier, a := ringing2911(w)
-		w.talks(a, w.phone("101").Dial("*82911"))
-		expect(w, "the emergency calls and alerts", len(carrier.Calls)+len(w.alerts), 0)
-		expect(w, "the pickup's record", w.records[0].To+" "+w.records[0].Direction, "*82911 internal")
-	})
-	for _, searchLost := range []bool{false, true} {
-		scripted(t, func(w *world) {
-			w.provision(with2911)
-			carrier, caller := w.carrier("first"), w.phone("101")
-			w.view.Level, caller.Headers, w.searchLost = level.One, "Geolocation: <https://lis.test/101>\r\n", searchLost
-			caller.Dial("*82911")
-			expect(w, "the location", calltest.Header(w.reachesService(carrier, 500*time.Millisecond).Invite, "Geolocation"), "<https://lis.test/101>")
-		})
-	}
-	scripted(t, func(w *world) {
-		w.view.Level = level.One
-		carrier, _ := ringing2911(w)
-		caller := w.phone("101")
-		caller.Codecs, carrier.Codecs = []string{g729}, []string{g729}
-		caller.Dial("*82911")
-		w.reachesService(carrier, 500*time.Millisecond)
-	})
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
 )
@@ -80,23 +79,16 @@ func TestConversionFollowsTransfersPickupsAndSupervisors(t *testing.T) {
 	})
 }
 
-func TestNothingIsConvertedBelowLevelTwoOrWithFullMixers(t *testing.T) {
-	for _, prevent := range []func(*world){
-		func(w *world) { w.view.Level = level.One },
-		func(w *world) {
-			for inc, server := range w.view.Servers {
-				server.MixersFull = true
-				w.view.Servers[inc] = server
-			}
-		},
-	} {
-		scripted(t, func(w *world) {
-			prevent(w)
-			carrier := w.carrier("second")
-			w.opusPhone("100").Dial(outside)
-			expect(w, "an offer of G.711", strings.Contains(string(w.rings(carrier).Invite.Body()), "PCMU"), false)
-		})
-	}
+func TestNothingIsConvertedWithFullMixers(t *testing.T) {
+	scripted(t, func(w *world) {
+		for inc, server := range w.view.Servers {
+			server.MixersFull = true
+			w.view.Servers[inc] = server
+		}
+		carrier := w.carrier("second")
+		w.opusPhone("100").Dial(outside)
+		expect(w, "an offer of G.711", strings.Contains(string(w.rings(carrier).Invite.Body()), "PCMU"), false)
+	})
 }
 
 func TestATransferMovesAnEndToACodecThatCanBeConverted(t *testing.T) {

@@ -101,7 +101,7 @@ func (d *dialler) settle(s *step) {
 func (d *dialler) answerBy(s *step, branch int) bool {
 	waiting, b := s.leg(d.For), d.Branches[branch]
 	switch {
-	case !s.mayRunScripts(), s.offering(), s.Script.bars(s.Directory, b.Target), s.Transfer == nil && b.Reason == deflection && isForItsDialler(b.Target):
+	case s.offering(), s.Script.bars(s.Directory, b.Target), s.Transfer == nil && b.Reason == deflection && isForItsDialler(b.Target):
 		b.Fail(routing.NotFound, false)
 		return true
 	case s.circlesBack(b.Target):

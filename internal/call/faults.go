@@ -8,7 +8,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
@@ -110,10 +109,9 @@ func (s faults) countTakeovers(claims int) {
 	}
 }
 
-// mayRingOn reports whether an heir can go on with a call that is not answered. Below level 2 the owner may have been of a
-// build that saved too little of it.
+// mayRingOn reports whether an heir can go on with a call that is not answered.
 func (s faults) mayRingOn(loss Outage) bool {
-	return s.View.Level >= level.Two && (loss.To.Sub(loss.From) <= callerWaits || s.mayOutlast(isInvited)) &&
+	return (loss.To.Sub(loss.From) <= callerWaits || s.mayOutlast(isInvited)) &&
 		(!s.mayBeRefused(loss) || s.findLeg(isInvited) != nil)
 }
 
@@ -122,7 +120,7 @@ func isProceeding(l *leg.Leg) bool { return isInvited(l) && l.Out.Proceeding }
 
 // mayOutlast reports whether an unanswered call can go on after an outage in which its ends' transactions may have run out.
 func (s faults) mayOutlast(rings func(*leg.Leg) bool) bool {
-	return s.outlastsOutages() || s.View.Level >= level.Two && s.findLeg(rings) != nil && s.findLeg(awaitsAnswer) != nil
+	return s.outlastsOutages() || s.findLeg(rings) != nil && s.findLeg(awaitsAnswer) != nil
 }
 
 func awaitsAnswer(l *leg.Leg) bool { return l.In.Unanswered() }

@@ -7,7 +7,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 )
 
@@ -32,12 +31,10 @@ func faxAndBack(w *world) {
 }
 
 func TestFaxThatCannotPassLeavesTheAudio(t *testing.T) {
-	for _, why := range []string{"refused", "encrypted", "level"} {
+	for _, why := range []string{"refused", "encrypted"} {
 		scripted(t, func(w *world) {
 			caller, machine := w.phone("100"), w.phone("101")
-			if caller.SRTP = why == "encrypted"; why == "level" {
-				w.view.Level = level.One
-			}
+			caller.SRTP = why == "encrypted"
 			a, b := w.connect(caller, "101", machine)
 			if machine.Codecs = []string{calltest.Fax}; why != "refused" {
 				caller.Codecs = []string{pcmu, calltest.Fax}

@@ -8,7 +8,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 	"stayline/internal/sip"
 )
@@ -75,25 +74,21 @@ func TestAckThatDiedWithItsConnectionIsSentOnTheNext(t *testing.T) {
 }
 
 func TestCalleeWhoseAnswerWasNeverHeardIsCleared(t *testing.T) {
-	for _, at := range []level.Level{level.One, level.Two} {
-		scripted(t, func(w *world) {
-			w.view.Level = at
-			desk := w.overTLS(w.phone("101"))
-			send := desk.Send
-			desk.Send = func(flow sip.Flow, data []byte) {
-				if !strings.Contains(string(data), "m=audio") {
-					send(flow, data)
-				}
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.Contains(string(data), "m=audio") {
+				send(flow, data)
 			}
-			a := w.phone("100").Dial("101")
-			b := w.rings(desk)
-			b.Answer()
-			if w.takeOver(); at == level.Two { // Its heir lets it ring on.
-				a.HangUp()
-			}
-			w.clears(b)
-		})
-	}
+		}
+		a := w.phone("100").Dial("101")
+		b := w.rings(desk)
+		b.Answer()
+		w.takeOver() // Its heir lets it ring on.
+		a.HangUp()
+		w.clears(b)
+	})
 }
 
 func TestCalleeIsNotLeftWithACallerWhoseConnectionFailed(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
@@ -66,7 +65,7 @@ type rounds struct {
 
 // noteAnswering is for a caller whom a program is about to answer.
 func (s *step) noteAnswering(l *leg.Leg) {
-	if s.View.Level >= level.Three && !l.Ours && l.State == leg.Ringing && limited(l) && !routing.MayReachEmergency(s.Directory, s.Script.Target) {
+	if !l.Ours && l.State == leg.Ringing && limited(l) && !routing.MayReachEmergency(s.Directory, s.Script.Target) {
 		s.Rounds = Scope("round/" + s.Record.Tenant + "/" + l.Party.Number + "/" + s.Record.To)
 	}
 }

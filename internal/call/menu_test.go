@@ -9,7 +9,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
@@ -348,13 +347,11 @@ func TestAMenuIsPlayedInACodecThatTheCallerHas(t *testing.T) {
 	})
 }
 
-func TestAMenuAnswersNobodyPastTheLimitOrBelowLevel2(t *testing.T) {
+func TestAMenuAnswersNobodyPastTheLimit(t *testing.T) {
 	scripted(t, func(w *world) {
 		w.withMenus()
 		w.others = map[call.Scope]int{"tenant/acme": 100}
 		w.refused(w.carrier("second").Dial(mainNumber), 486, "limit")
-		w.view.Level = level.One
-		w.refused(w.phone("101").Dial("*98"), 404, "not_found")
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
@@ -173,17 +172,6 @@ func TestOnlyAPhoneOfItsTenantTakesAParkedCall(t *testing.T) {
 		w.choose(carrier.Dial(mainNumber), "main", "701#", "main")
 		w.wait(time.Second)
 		w.expectSlots("701")
-	})
-}
-
-func TestNothingIsParkedBelowLevel2(t *testing.T) {
-	scripted(t, func(w *world) {
-		w.withParking()
-		w.view.Level = level.One
-		a, b := w.connect(w.carrier("second"), reception, w.phone("100"))
-		b.Transfer("701")
-		w.notified(b, "404")
-		w.talks(a, b)
 	})
 }
 

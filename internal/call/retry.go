@@ -10,7 +10,6 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
@@ -38,7 +37,7 @@ func (r *retry) deadline() time.Time {
 // expectRetry is for a caller that is being refused.
 func (s *step) expectRetry(l *leg.Leg, why routing.Failure) {
 	_, branch, has := strings.Cut(l.In.Echo, ";branch=")
-	if has && why == routing.ServerLost && l.Trunk != "" && s.View.Level >= level.Three {
+	if has && why == routing.ServerLost && l.Trunk != "" {
 		s.Retry = &retry{l.Trunk, l.In.Flow.Remote.Addr(), branch[:strings.IndexAny(branch, ";\r")], s.Now.Add(retryTime)}
 	}
 }

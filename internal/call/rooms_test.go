@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/call/order"
@@ -257,9 +256,6 @@ func TestSupervisingNeedsPermissionAllAlong(t *testing.T) {
 		trainee.HangUp()
 		w.wait(30 * time.Second) // This world loses the last requests of a call that is done.
 		w.await("the call to be an ordinary one again", w.unsupervised(customer, agent))
-
-		w.view.Level = level.One
-		w.refused(w.phone("102").Dial("*33100"), 404, "not_found")
 	})
 }
 

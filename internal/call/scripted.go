@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/room"
@@ -41,9 +40,6 @@ type scripted struct {
 
 	admittedAt time.Time // Set for the step after the first save.
 }
-
-// mayRunScripts is false while an heir or a holder may be of a build that has none.
-func (s *step) mayRunScripts() bool { return s.View.Level >= level.Two }
 
 // startScript has a program take a leg over. It follows any that the leg had, and gets the keys typed ahead for it.
 func (s *step) startScript(l *leg.Leg, p program, target routing.Target, from *dialler) {

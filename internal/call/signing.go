@@ -9,7 +9,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
@@ -150,7 +149,7 @@ func (own *signature) putOn(l *leg.Leg) (fields txn.Fields) {
 // not followed, since only provisioning says where calls go.
 func (d *dialler) takeSignature(s *step, l *leg.Leg, res *sipgo.Response) bool {
 	b := d.branchOf(l)
-	if !res.IsRedirection() || l.Trunk == "" || l.Party.Feature || s.View.Level < level.Two || signatureFields(res) == "" {
+	if !res.IsRedirection() || l.Trunk == "" || l.Party.Feature || signatureFields(res) == "" {
 		return false
 	}
 	b.Signature, b.Flows = signatureFields(res), nil

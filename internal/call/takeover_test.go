@@ -264,16 +264,6 @@ func TestInviteThatOvertakesItsCancelIsCleared(t *testing.T) {
 			w.clears(a, callee.Calls[0])
 		})
 	}
-	scripted(t, func(w *world) {
-		w.view.Level = level.One // At which an heir cancels it.
-		callee := w.phone("101")
-		w.delayed = func(data []byte) bool { return strings.HasPrefix(string(data), "INVITE") }
-		a := w.phone("100").Dial("101")
-		w.wait(100 * time.Millisecond)
-		w.takeOver()
-		w.refused(a, 503, "server_lost")
-		w.clears(callee.Calls[0])
-	})
 }
 
 func TestLateAnswerSurvivesTwoTakeovers(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/transfer"
@@ -24,7 +23,7 @@ type yielding struct {
 // beginYielding is begin for such a call.
 func (s transfers) beginYielding(l *leg.Leg, t *transfer.Transfer) int {
 	switch {
-	case t.Stage() != transfer.Joining || s.View.Level < level.Three || !s.mayGiveAway(l, t.Party) || s.replacedBy(t) != nil:
+	case t.Stage() != transfer.Joining || !s.mayGiveAway(l, t.Party) || s.replacedBy(t) != nil:
 		return sipgo.StatusForbidden
 	case l.State != leg.Up:
 		return sipgo.StatusRequestPending

@@ -6,11 +6,10 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 )
 
 func TestAThirdSitesServerCarriesSignallingBetweenSitesWithFixedAddresses(t *testing.T) {
-	view := &View{Level: level.Three, Servers: map[ident.Incarnation]Server{}}
+	view := &View{Servers: map[ident.Incarnation]Server{}}
 	for inc, site := range map[ident.Incarnation]string{1: "a", 2: "a", 3: "b", 4: "c"} {
 		view.Servers[inc] = Server{Incarnation: inc, Mode: config.ModeFixed, Place: Place{Site: site}}
 	}
@@ -23,7 +22,7 @@ func TestAThirdSitesServerCarriesSignallingBetweenSitesWithFixedAddresses(t *tes
 }
 
 func TestATieBreakerJoinsSubnetsWhoseSitesHaveNoNames(t *testing.T) {
-	view := &View{Level: level.Three, Servers: map[ident.Incarnation]Server{}, Members: Members{List: []Member{{Name: "tie-breaker"}}}}
+	view := &View{Servers: map[ident.Incarnation]Server{}, Members: Members{List: []Member{{Name: "tie-breaker"}}}}
 	for inc, subnet := range map[ident.Incarnation]string{1: "192.0.2.0/24", 2: "192.0.2.0/24", 3: "198.51.100.0/24"} {
 		view.Servers[inc] = Server{Incarnation: inc, Segments: []netip.Prefix{netip.MustParsePrefix(subnet)}}
 	}

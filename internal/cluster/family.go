@@ -4,7 +4,6 @@ import (
 	"net/netip"
 
 	"stayline/internal/base/inet"
-	"stayline/internal/base/level"
 )
 
 // HasFamily reports whether any service address is of the same family as the given one.
@@ -15,12 +14,4 @@ func (v *View) HasFamily(like netip.Addr) bool {
 		}
 	}
 	return false
-}
-
-// Admits says why the cluster cannot have the service address yet, or is nil.
-func (v *View) Admits(ip netip.Addr) error {
-	if ip.Is6() {
-		return v.Level.Require(level.Two, "an IPv6 service address")
-	}
-	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/store"
 )
 
@@ -43,7 +42,7 @@ func (v *View) SetAside(servers []Server, peer Server) store.Txn {
 	txn := store.Txn{If: []store.Cond{{Key: peer.Key(), Rev: peer.Rev}}, Urgent: true}
 	for _, server := range servers {
 		server.Draining = server.Draining && server.Standing != Unanswered
-		if server.Standing = Limping; len(servers) > 1 && v.Level >= level.One {
+		if server.Standing = Limping; len(servers) > 1 {
 			server.Standing = Parted
 		}
 		fence := Fence(server)
@@ -73,7 +72,7 @@ func (v *View) Blocked(a, b ident.Incarnation) bool {
 // BeyondCut reports whether a parted server still lacks its link to one that works. It can be handed nothing, and takes
 // over only once those are fenced. A site that drains needs only a connection, since its audio goes the same way round.
 func (v *View) BeyondCut(server Server) bool {
-	return server.Standing == Parted && v.Level >= level.Two && slices.ContainsFunc(server.Health.Links, func(l BadLink) bool {
+	return server.Standing == Parted && slices.ContainsFunc(server.Health.Links, func(l BadLink) bool {
 		return v.Live(l.Peer) && (l.Fault == NoSignalling || l.Fault == NoAudio && !v.DrainsRound(l.Peer, server.Incarnation))
 	})
 }

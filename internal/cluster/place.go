@@ -7,7 +7,6 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/inet"
-	"stayline/internal/base/level"
 )
 
 // Place says what a node can be lost together with. Nodes that name no site, or no rack, share one.
@@ -52,15 +51,6 @@ func (r Role) Best(from Place, servers []Server) (best []Server) {
 		}
 	}
 	return best
-}
-
-// Locate returns an entry with the Place and Segments of another, once the cluster's level allows. Until then servers of
-// different builds would disagree about heirs.
-func (v *View) Locate(entry, located Server) Server {
-	if v.Level >= level.One {
-		entry.Place, entry.Segments = located.Place, located.Segments
-	}
-	return entry
 }
 
 // Draws reports whether the ends' packets reach an address while the server holds it.
@@ -109,7 +99,7 @@ func (v *View) LeaderRank(place Place) int {
 		return s.Sound() || slices.ContainsFunc(v.SortedAddresses(), func(a Address) bool { return a.Holder == s.Incarnation })
 	}
 	switch {
-	case place.Site == "" || v.Level < level.One || slices.ContainsFunc(near, works):
+	case place.Site == "" || slices.ContainsFunc(near, works):
 		return nearWork
 	case len(near) == 0:
 		return alone
@@ -137,7 +127,7 @@ func (v *View) Transits(from, to ident.Incarnation) (members []ident.Endpoint) {
 func (v *View) SignallingTransits(from, to ident.Incarnation) []ident.Endpoint {
 	const mostThirds = 3
 	a, b, transits := v.Servers[from], v.Servers[to], v.Transits(from, to)
-	if v.Level < level.Three || !v.outlastCut(a, b) {
+	if !v.outlastCut(a, b) {
 		return transits
 	}
 	thirds := slices.DeleteFunc(v.Thirds(from, to), func(s Server) bool { return s.Place.Site == a.Place.Site || s.Place.Site == b.Place.Site })
@@ -149,14 +139,14 @@ func (v *View) SignallingTransits(from, to ident.Incarnation) []ident.Endpoint {
 
 func (v *View) outlastCut(a, b Server) bool {
 	if a.Place.Site == b.Place.Site { // Subnets need no names.
-		return v.Level >= level.Three && a.Apart(b)
+		return a.Apart(b)
 	}
-	return v.Level >= level.Two && a.Apart(b) || v.SiteDrains(a) || v.SiteDrains(b)
+	return a.Apart(b) || v.SiteDrains(a) || v.SiteDrains(b)
 }
 
 // SiteDrains reports whether an operator drains a server whose work can only go to another site.
 func (v *View) SiteDrains(server Server) (drains bool) {
-	if v.Level < level.Three || !server.Draining || server.Standing == Unanswered {
+	if !server.Draining || server.Standing == Unanswered {
 		return false
 	}
 	for _, other := range v.Servers {

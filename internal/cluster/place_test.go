@@ -4,12 +4,11 @@ import (
 	"testing"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 )
 
 func TestTheLeaderBelongsWithTheWorkAndElseAtTheTiebreaker(t *testing.T) {
 	east, west, third := Place{Site: "east"}, Place{Site: "west"}, Place{Site: "third"}
-	view := View{Level: level.One, Servers: map[ident.Incarnation]Server{1: {Place: east}, 2: {Place: west, Standing: Parted}}}
+	view := View{Servers: map[ident.Incarnation]Server{1: {Place: east}, 2: {Place: west, Standing: Parted}}}
 	if a, b, c := view.LeaderRank(east), view.LeaderRank(third), view.LeaderRank(west); a >= b || b >= c {
 		t.Errorf("the ranks are %d, %d and %d", a, b, c)
 	}

@@ -8,7 +8,6 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/marks"
@@ -33,7 +32,6 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
 		OnDialledLost: func(flow sip.Flow) { in.loop.Post(func() { in.trunks.ConnectionLost(flow) }) },
 		IsCarrier:     func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },
-		Level:         func() level.Level { return in.node.view.Load().Level },
 		Unserved:      func(ip netip.Addr) bool { return in.mover.Fault(ip) != nil },
 		Listens:       in.carrierListens,
 		// It goes by the address and not by this node's mode: a holder that sent without marks would leave stale ones behind.

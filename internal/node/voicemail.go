@@ -13,7 +13,6 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
@@ -119,7 +118,7 @@ func (h holdings) Lacks() string { return cmp.Or(h.Archive.Lacks(), h.sounds.Lac
 func (n *node) relight(ctx context.Context) error {
 	for clock.Pause(ctx, relightEvery) {
 		in, view := n.running.Load(), n.view.Load()
-		if in == nil || view.Level < level.Two || !view.Live(in.self.Incarnation) ||
+		if in == nil || !view.Live(in.self.Incarnation) ||
 			slices.ContainsFunc(slices.Collect(maps.Keys(view.Servers)), func(other ident.Incarnation) bool { return other < in.self.Incarnation && view.Live(other) }) {
 			continue
 		}

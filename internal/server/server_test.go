@@ -11,6 +11,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger/ledgertest"
+	"stayline/internal/provision/directory"
 	"stayline/internal/server/health"
 	"stayline/internal/server/holder"
 	"stayline/internal/server/part/parttest"
@@ -57,7 +58,8 @@ func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {
 				Self: view.Servers[1], Lease: 160 * time.Millisecond, Loop: loop, Log: slog.New(slog.DiscardHandler), Store: parttest.Dead,
 				Ledger: ledgertest.New().Session(t.Context(), 1),
 				Relay:  unused{}, Trunks: unused{}, Addresses: noAddresses{},
-				SendPeer: func(ident.Incarnation, peer.Message) { sent++ },
+				Directory: func() directory.Directory { return new(directory.Snapshot) },
+				SendPeer:  func(ident.Incarnation, peer.Message) { sent++ },
 			}, view)
 			s.routes.Learn("call", owner, 1)
 			s.router.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Data: []byte("BYE"), At: loop.Now()}})

@@ -71,7 +71,7 @@ type Plan struct {
 
 func (p Plan) level() level.Level {
 	if p.Unfinished {
-		return level.Base
+		return level.Oldest
 	}
 	return level.Highest
 }

@@ -110,7 +110,7 @@ func (t *Turn) readOffer(req *sipgo.Request, read func(*sipgo.MessageData) (sdp.
 	switch {
 	case errors.Is(err, errNotSDP):
 		return offer, Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", sdp.ContentType).With("Accept-Encoding", "identity")}
-	case errors.Is(err, sdp.ErrNoAudio) || !t.carries(&offer):
+	case errors.Is(err, sdp.ErrNoAudio):
 		return sdp.Description{}, Reply{Status: sipgo.StatusNotAcceptableHere}
 	case err != nil:
 		return offer, Reply{Status: sipgo.StatusBadRequest}

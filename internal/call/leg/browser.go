@@ -6,12 +6,10 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
 	"stayline/internal/media"
 	"stayline/internal/media/webrtc"
 	"stayline/internal/sip"
-	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 
@@ -31,10 +29,7 @@ type DTLS struct {
 }
 
 // isBrowser reports whether the end is to be offered WebRTC.
-func (s Side) isBrowser() bool { return s.Path.Flow.Transport == sip.WSS && s.View.Level >= level.Two }
-
-// carries reports whether every server could carry the audio of an end with the description.
-func (t *Turn) carries(d *sdp.Description) bool { return d.WebRTC == nil || t.View.Level >= level.Two }
+func (s Side) isBrowser() bool { return s.Path.Flow.Transport == sip.WSS }
 
 // webRTC is set from our first description on, since a browser sends its checks before its answer.
 func (l *Leg) webRTC() (w media.WebRTC) {

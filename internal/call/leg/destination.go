@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/base/inet"
-	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster"
@@ -40,7 +39,7 @@ func (d *Destination) settle(s Side) {
 	if host := s.named().Host; d.Host != host {
 		*d = Destination{Host: host}
 	}
-	if d.Service = (netip.Addr{}); s.Audio.Forbidden && s.View.Level >= level.One {
+	if d.Service = (netip.Addr{}); s.Audio.Forbidden {
 		d.Service = serviceAddress(s.View, remote.RTP.Addr())
 	}
 	switch {

@@ -3,7 +3,6 @@ package leg
 import (
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/sip/sdp"
 )
 
@@ -20,7 +19,7 @@ func readDescription(m *sipgo.MessageData) (sdp.Description, error) {
 
 // readLaterOffer is ReadOffer for a call that has begun. UDPTL has no encryption, so a call that has any stays with audio.
 func (s Side) readLaterOffer(req *sipgo.Request) (sdp.Description, Reply) {
-	if s.State != Up || s.View.Level < level.Two || s.Session.Key != "" {
+	if s.State != Up || s.Session.Key != "" {
 		return s.ReadOffer(req)
 	}
 	offer, refusal := s.readOffer(req, readAudioOrFax)

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/sip/sdp"
@@ -29,7 +28,7 @@ func (l *Leg) Mixable() bool {
 
 // mayConvert reports whether the cluster can take on another conversion. Full mixers still take an emergency call's.
 func mayConvert(view *cluster.View, emergency bool) bool {
-	return view.Level >= level.Two && (emergency || media.MixID{}.Place(view, netip.Addr{}).IsValid())
+	return emergency || media.MixID{}.Place(view, netip.Addr{}).IsValid()
 }
 
 // NeedConversion reports whether two ends share no codec, and a mixer could convert between theirs.
@@ -61,7 +60,7 @@ func (l *Leg) Sees(other *Leg) Far {
 
 // widen adds to the codecs of a first INVITE those to which a mixer can convert them.
 func (o *Outgoing) widen(s Side, codecs sdp.Codecs) sdp.Codecs {
-	byNumber := s.isBrowser() && s.View.Level >= level.Three // Chromium knows G.711 only by its static numbers.
+	byNumber := s.isBrowser() // Chromium knows G.711 only by its static numbers.
 	has := func(g711 sdp.Codec) bool {
 		return slices.ContainsFunc(codecs, func(c sdp.Codec) bool { return c.Is(g711) && (!byNumber || c.Type == g711.Type) })
 	}

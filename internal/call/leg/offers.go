@@ -9,7 +9,6 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
@@ -24,7 +23,7 @@ const crossPatience = 2 * time.Second
 type offers struct{ Side }
 
 func (s offers) site() session.Site {
-	return session.Site{RTP: s.Advertised(s.Audio.Anchor), Rand: s.Rand, DeclinesVideo: s.View.Level < level.Three}
+	return session.Site{RTP: s.Advertised(s.Audio.Anchor), Rand: s.Rand}
 }
 
 // firstFrame returns the frame of our first offer to the end.

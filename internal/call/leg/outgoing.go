@@ -352,7 +352,7 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 		if d.Known() && !o.takeAnswer(s, d) {
 			s.Session.Remote = sdp.Description{}
 		}
-	case d.Known() && s.carries(&d):
+	case d.Known():
 		s.offers().setRemote(d)
 		s.Ack.Exchange = session.OfferReceived
 		if s.EncryptionOf(s.Leg).offered && d.Crypto.Suite == "" && s.State != Clearing {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
-	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
 	"stayline/internal/ledger/notes"
@@ -52,7 +51,7 @@ func ReadRequest(note notes.Note) (request Request, is bool) {
 func (c *Caller) request(w script.World) (Request, bool) {
 	r := Request{
 		Number: w.Shown.Visible(), Name: w.Shown.Name, Dialled: c.Dialled, Label: c.Label,
-		Withheld: w.View.Level >= level.Three && (w.Caller.Withheld || w.Caller.Nameless),
+		Withheld: w.Caller.Withheld || w.Caller.Nameless,
 	}
 	colleague := w.Caller.Tenant == w.Tenant && w.Caller.Extension == r.Number
 	return r, (colleague || strings.HasPrefix(r.Number, "+")) && r.mayBeDialled(w)
@@ -78,12 +77,8 @@ func (r Request) note(t Ticket) notes.Note {
 	return notes.Note{Key: notes.HoldKey(string(t)), Value: append([]byte(notes.RequestMark), codec.Encode(r)...)}
 }
 
-func (r Request) replace(t Ticket, at level.Level) notes.Txn {
-	txn := notes.Txn{Release: []string{string(t)}, Put: []notes.Note{r.note(t)}}
-	if at >= level.Three {
-		txn.Hold = []string{promising(t)}
-	}
-	return txn
+func (r Request) replace(t Ticket) notes.Txn {
+	return notes.Txn{Release: []string{string(t)}, Put: []notes.Note{r.note(t)}, Hold: []string{promising(t)}}
 }
 
 // Drop takes a Request out of its line, so that it counts as abandoned.
@@ -112,9 +107,6 @@ func (c *Callback) Next(w script.World, last script.Outcome) []script.Verb {
 	case c.Taken && last.Of == script.Starts:
 		answer := script.Answer()
 		answer.Lenient = true
-		if w.View.Level < level.Three { // An heir would not know what follows the question.
-			return append([]script.Verb{answer}, c.dial()...)
-		}
 		return []script.Verb{answer, stillOnLine}
 	case last.Of == script.Asks && len(last.Page.Notes) > 0:
 		return []script.Verb{script.Wait(lookAgain), stillOnLine}

@@ -157,7 +157,7 @@ func (c *Caller) wait(w script.World, q directory.Queue, last script.Outcome) []
 	switch {
 	case last.Keys != "" && keys != "":
 		c.Outcome, c.Left = records.AskedForCallback, w.Now
-		return []script.Verb{script.Commit(request.replace(c.Ticket, w.View.Level)), script.Mention(spoken.CallbackPromise + spoken.Goodbye), script.HangUp(routing.Completed)}
+		return []script.Verb{script.Commit(request.replace(c.Ticket)), script.Mention(spoken.CallbackPromise + spoken.Goodbye), script.HangUp(routing.Completed)}
 	case last.Of == script.Asks && !last.Failed():
 		return []script.Verb{script.Mention(position(last.Count) + proposal)}
 	case txn.Due(c.AnnounceAt, w.Now):

@@ -3,7 +3,6 @@ package queue
 import (
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/script"
 	"stayline/internal/ledger/notes"
@@ -56,7 +55,6 @@ func (h *Hint) miss(w script.World, why routing.Failure) script.Verb {
 // restAfter leaves the agent free for others if its refusal is of this caller alone. A fault on the way says nothing of the caller.
 func (a Agent) restAfter(w script.World, turn string, why routing.Failure) notes.Rest {
 	switch {
-	case w.View.Level < level.Three:
 	case why == routing.Incompatible, why == routing.Unidentified:
 		if rest, fits := a.Rest.Refusing(turn, w.Now); fits {
 			return rest

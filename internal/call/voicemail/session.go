@@ -4,7 +4,6 @@ import (
 	"strings"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/script"
 	"stayline/internal/media"
 	"stayline/internal/media/spoken"
@@ -103,9 +102,8 @@ func (s *Session) permitted(w script.World) bool {
 // home leaves the present part for the main menu.
 func (s *Session) home(w script.World, news media.Sounds) []script.Verb {
 	*s = Session{Extension: s.Extension, News: news, Earlier: s.box(w).Earlier}
-	if _, resets := w.Directory.MailboxChanges(w.Tenant, s.Extension); w.View.Level >= level.Three {
-		s.Resets = &resets
-	}
+	_, resets := w.Directory.MailboxChanges(w.Tenant, s.Extension)
+	s.Resets = &resets
 	return []script.Verb{read(s.box(w).Query())}
 }
 

@@ -2,14 +2,10 @@ package lease
 
 import (
 	"testing"
-
-	"stayline/internal/base/level"
-	"stayline/internal/cluster"
 )
 
 func TestASecondServerThatHangsIsReplacedTooButNotAThird(t *testing.T) {
 	b := newBench(t, 6, 3, Cautious)
-	b.change(func(v *cluster.View) { v.Level = level.Three })
 	b.run(AskFor)
 	for machine := 3; machine < 6; machine++ {
 		for range 4 {
@@ -24,7 +20,6 @@ func TestASecondServerThatHangsIsReplacedTooButNotAThird(t *testing.T) {
 
 func TestAServerThatHangsIsReplacedWhileTheStoreIsCongested(t *testing.T) {
 	b := newBench(t, 6, 3, Cautious)
-	b.change(func(v *cluster.View) { v.Level = level.Three })
 	for range 4 {
 		b.machines[3].holder.AskReplacement(b.now)
 		b.machines[4].holder.AskReplacement(b.now)

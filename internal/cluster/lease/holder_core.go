@@ -8,7 +8,6 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -215,10 +214,8 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 		Base: c.length.base(), Lease: c.Lease(now), Patience: c.Patience,
 		Holding: c.holding(), Asking: c.askedWithin(now, AskFor), StandingIn: c.standingIn(),
 	}
-	if c.view.Level >= level.Two {
-		r.Stalls = c.stalls.at(now)
-	}
-	r.Hung = c.view.Level >= level.Three && c.hungAt != 0 && now.Sub(c.hungAt) < AskFor
+	r.Stalls = c.stalls.at(now)
+	r.Hung = c.hungAt != 0 && now.Sub(c.hungAt) < AskFor
 	if !c.deafTo(now, g) {
 		r.GrantorRun = g.last.GrantorRun
 	}

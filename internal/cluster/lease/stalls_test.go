@@ -5,13 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/base/level"
-	"stayline/internal/cluster"
 )
 
 func newStallingBench(t *testing.T) *bench {
 	b := newBench(t, 8, 5, Default)
-	b.change(func(v *cluster.View) { v.Level = level.Two })
 	b.run(step)
 	return b
 }
@@ -107,7 +104,6 @@ func TestCommonStarvationPutsOffARequestButNotTheReportOfALostMachine(t *testing
 func TestALargeClusterRenewsLessOftenWhileStarvationIsCommon(t *testing.T) {
 	const servers = 40
 	b := newBench(t, servers, 3, Default)
-	b.change(func(v *cluster.View) { v.Level = level.Two })
 	holder := b.machines[servers-1].holder
 	calm := holder.Interval()
 	for _, m := range b.machines[:servers/2] {

@@ -116,6 +116,7 @@ func (c *browserCall) crash() {
 	c.change(move(c.browser.spec.Anchor.Addr(), c.all[0], false))
 	c.browser.reopenAt(c.all[0])
 	c.phone.reopenAt(c.all[0])
+	c.clock.pass(idleWait + answerTime) // The heir waits so long for what the witnesses know.
 }
 
 func (c *browserCall) talks(agreed webrtc.Agreement) {
@@ -211,7 +212,7 @@ func TestAHandshakeWithAnotherCertificateCountsAsFailed(t *testing.T) {
 }
 
 func TestTheGreetingIsRepeatedOnlySoOften(t *testing.T) {
-	h := handshake{anchor: &anchor{}, server: &webrtc.Server{Greeting: []byte("greeting")}, busy: true}
+	h := handshake{anchor: &anchor{}, server: &webrtc.Server{Greeting: spoiler}, busy: true}
 	repeats := 0
 	for range 1000 {
 		if h.take(nil, spoiler, netip.AddrPort{}) != nil {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
@@ -52,7 +51,6 @@ func newFarSites(t *testing.T) *farSites {
 		srv.prober.longest.Store(int64(2 * crossing))
 		f.addLine(srv, ident.Endpoint{AddrPort: netip.AddrPortFrom(f.ip(60+i), 7000)})
 	}
-	f.change(func(v *cluster.View) { v.Level = level.Two })
 	f.a, f.b = f.call(f.old[0], f.old[1])
 	f.entrance = f.old[0]
 	return f

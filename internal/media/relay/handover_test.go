@@ -54,7 +54,10 @@ func TestAudioFlowsAtEveryStepOfAPlannedMove(t *testing.T) {
 
 func TestReleasedAnchorsStop(t *testing.T) {
 	for name, end := range map[string]func(s *site, x, z *server){
-		"the write never commits": func(*site, *server, *server) { time.Sleep(media.YieldTime) },
+		"the write never commits, and the heir does not say so": func(_ *site, _, z *server) {
+			z.gate.closed.Store(true)
+			time.Sleep(media.YieldTime + hush)
+		},
 		"the overlap is over": func(s *site, x, z *server) {
 			s.change(move(x.ip, z, true))
 			time.Sleep(overlapTime)

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"sync"
 
-	"stayline/internal/base/level"
 	"stayline/internal/base/priority"
 	"stayline/internal/media"
 	"stayline/internal/media/engine"
@@ -28,8 +27,6 @@ type handshake struct {
 	server  *webrtc.Server
 	client  *webrtc.Client
 
-	// renumbers is false while an earlier build may send the last flight, whose numbers would then be below the greeting's.
-	renumbers   bool
 	greetings   int
 	busy, ended bool
 	agreed      webrtc.Agreement // Zero if it has failed.
@@ -90,9 +87,6 @@ func (h *handshake) take(r *Relay, datagram []byte, from netip.AddrPort) []byte 
 }
 
 func (h *handshake) greeting() []byte {
-	if !h.renumbers {
-		return h.server.Greeting
-	}
 	return h.latest.Answer(h.server.Greeting, nil)
 }
 
@@ -145,7 +139,7 @@ func (h *handshake) greet(r *Relay, spec *media.WebRTC) {
 			h.end(r, webrtc.Agreement{}, err)
 			return
 		}
-		h.server, h.busy, h.renumbers = server, false, r.routes.Load().view.Level >= level.Three
+		h.server, h.busy = server, false
 		h.send(r, h.greeting())
 		h.advance(r)
 	})

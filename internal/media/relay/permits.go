@@ -7,7 +7,6 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
 )
@@ -34,9 +33,6 @@ func digestOf(spec media.Spec) uint32 {
 
 // permitTime is 0 where no permits are used.
 func (r *Relay) permitTime() time.Duration {
-	if r.view.Level < level.Two {
-		return 0
-	}
 	return media.PermitTime(time.Duration(r.prober.longest.Load()))
 }
 

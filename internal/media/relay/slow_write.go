@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/media/link"
 )
 
@@ -31,7 +30,7 @@ func (t *tenure) unmovedAt() time.Duration {
 // voidPendingMoves is called with each view, before the server acts on it.
 func (r *Relay) voidPendingMoves() {
 	for _, t := range r.tenures {
-		if t.pending != nil && (r.view.Level < level.Three || !r.view.Live(t.heir) || !r.view.Servers[t.heir].Relieves()) {
+		if t.pending != nil && (!r.view.Live(t.heir) || !r.view.Servers[t.heir].Relieves()) {
 			t.pending.void.Store(true)
 		}
 	}

@@ -3,7 +3,6 @@ package relay
 import (
 	"testing"
 
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 )
@@ -19,7 +18,6 @@ func TestAudioFlowsForAsLongAsTheWriteOfAMoveTakesAndNoLonger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSteppedSite(t)
 			x, z := s.server(), s.server()
-			s.change(func(v *cluster.View) { v.Level = level.Three })
 			a, b := s.call(x, x)
 			x.Release(x.ip, z.config.Incarnation)
 			for range 6 {

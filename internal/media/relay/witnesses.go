@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
@@ -52,7 +51,7 @@ func (r *Relay) chooseWitnesses() {
 	view, self := r.routes.Load().view, r.config.Incarnation
 	others := slices.DeleteFunc(view.SortedServers(), func(s cluster.Server) bool { return s.Fenced || s.Incarnation == self })
 	chosen := map[netip.Addr]pair{}
-	if view.Level >= level.Two && len(others) > 0 {
+	if len(others) > 0 {
 		here := view.Servers[self].Place
 		next := func(role cluster.Role) cluster.Server { // Each server takes the one after it, which spreads the work.
 			best := role.Best(here, others)
@@ -151,7 +150,7 @@ func (a *anchor) catchUp(note secure.Note) {
 func (r *Relay) recall(a *anchor) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.srtp == nil || r.view.Level < level.Two || a.allocated && a.spec.Learnt.Received.Key == 0 {
+	if a.srtp == nil || a.allocated && a.spec.Learnt.Received.Key == 0 {
 		return
 	}
 	notes, at := r.notesOn(a.srtp.name)

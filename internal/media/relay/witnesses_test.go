@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 )
@@ -29,7 +28,7 @@ func newSecretCall(t *testing.T, servers int) *secretCall {
 		}).config.Incarnation
 		c.change(func(v *cluster.View) {
 			entry := v.Servers[inc]
-			entry.Place.Site, v.Level = name, level.Two
+			entry.Place.Site = name
 			v.Servers[inc] = entry
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
@@ -18,7 +17,7 @@ const farApart = 5 * time.Millisecond
 // LocateNearby may give a phone's contacts sooner than a look-up, and may never answer. They may be stale, so a call
 // that goes by them must be admitted with their Premise.
 func (s *Store) LocateNearby(dir directory.Directory, phone call.Phone, done func(peer.Lookup)) {
-	if s.env.View.Level < level.Two || s.env.RoundTrip < farApart {
+	if s.env.RoundTrip < farApart {
 		return
 	}
 	registrar.LookupNearby(s.ledger, dir, phone.Tenant, phone.Extension, func(contacts []registrar.Contact, premise registrar.Premise) {

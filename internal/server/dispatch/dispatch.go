@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/call/queue"
@@ -102,7 +101,7 @@ func (d *Dispatcher) oldest() bool {
 
 // Sweep surveys every tenant that has a caller.
 func (d *Dispatcher) Sweep() {
-	if d.sweeping || d.View.Level < level.Two || !d.waited && !d.Directory().HasQueues("") || !d.oldest() && d.Now().Sub(d.sweptAt) < spareSweep {
+	if d.sweeping || !d.waited && !d.Directory().HasQueues("") || !d.oldest() && d.Now().Sub(d.sweptAt) < spareSweep {
 		return
 	}
 	dir := d.Directory()
@@ -210,7 +209,7 @@ func (d *Dispatcher) shouldPlace(last sentHint) bool {
 // place frees the agents for callers who wait, once every server has had its turn to take the call-back.
 func (d *Dispatcher) place(callback queue.Callback, since time.Time) {
 	id := ident.CallID(fmt.Sprintf("%016x%08x", d.Rand.Uint64(), d.Rand.Uint32()))
-	if !d.Place(id, call.CallingBack{Callback: callback}) && d.Now().Sub(since) >= placeAgain+2*spareSweep && d.View.Level >= level.Three {
+	if !d.Place(id, call.CallingBack{Callback: callback}) && d.Now().Sub(since) >= placeAgain+2*spareSweep {
 		d.Store.Transact(callback.PutOff(d.Now(), true))
 	}
 }

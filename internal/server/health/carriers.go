@@ -11,7 +11,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 )
@@ -41,7 +40,7 @@ type miss struct {
 
 // askOthersCarriers is a part of each round.
 func (r *Reach) askOthersCarriers() {
-	if r.Now().Sub(r.secondedAt) < sampleEvery || r.View.Level < level.Three {
+	if r.Now().Sub(r.secondedAt) < sampleEvery {
 		return
 	}
 	r.Entry.LostTrunks = slices.DeleteFunc(r.Entry.LostTrunks, r.mayHaveBack)

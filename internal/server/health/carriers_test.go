@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
 	"stayline/internal/sip"
 )
 
 func (o *office) trunkIsDownAt(ip netip.Addr) {
-	o.View.Level, o.TrunkHost = level.Three, func(string) string { return "" }
+	o.TrunkHost = func(string) string { return "" }
 	o.View.Trunks[""] = cluster.Trunk{IP: ip, Hosts: []cluster.TrunkHost{{Remote: carrier.Remote, Answered: true, Health: cluster.HostDown}}}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/server/plan"
 )
@@ -14,7 +13,7 @@ import (
 func TestASiteDrainsToAPartedOneByWayOfTheTieBreaker(t *testing.T) {
 	kept, given := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
 	view := &cluster.View{
-		Level: level.Three, Members: cluster.Members{List: []cluster.Member{{Name: "tie-breaker"}}},
+		Members:   cluster.Members{List: []cluster.Member{{Name: "tie-breaker"}}},
 		Servers:   map[ident.Incarnation]cluster.Server{1: {Incarnation: 1, Name: "s1", Standing: cluster.Steady, Draining: true, Place: cluster.Place{Site: "east"}}},
 		Addresses: map[netip.Addr]cluster.Address{kept: {IP: kept, Home: "s1", Holder: 1}, given: {IP: given, Home: "s2", Holder: 2}},
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
@@ -174,7 +173,7 @@ func (l *Links) assess(vitals Vitals) (health cluster.LinkHealth) {
 	}
 	health.SlowStore = l.SlowStore()
 	seesStarved := slices.ContainsFunc(health.Links, func(link cluster.BadLink) bool { return link.Fault == cluster.PeerStarved })
-	health.Roomy = seesStarved && l.View.Level >= level.Three && !vitals.Late && l.HalfEmpty()
+	health.Roomy = seesStarved && !vitals.Late && l.HalfEmpty()
 	return health
 }
 

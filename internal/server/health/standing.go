@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -73,17 +72,15 @@ func (e *Entry) Publish() {
 		return
 	}
 	was := e.View.Servers[e.Self]
-	self := e.View.Locate(was, e.Located)
+	self := was
+	self.Place, self.Segments = e.Located.Place, e.Located.Segments
 	self.Ends, self.ProbesWork, self.Reaches = e.Ends, e.ProbesWork, e.Reaches
 	self.Misses = slices.Sorted(maps.Keys(e.Misses))
-	if e.View.Level >= level.Two {
-		self.MixersFull, self.Unrouted = e.MixersFull, e.Unrouted
-	}
-	self.NoStandby = e.NoStandby && e.View.Level >= level.Three
-	if self.Tries = 0; e.Ends.Silent() && e.View.Level >= level.Two {
+	self.MixersFull, self.Unrouted, self.NoStandby = e.MixersFull, e.Unrouted, e.NoStandby
+	if self.Tries = 0; e.Ends.Silent() {
 		self.Tries = e.Tries + 1
 	}
-	publishes := !was.Standing.SetAside() || was.Standing == cluster.Parted && e.View.Level >= level.Two
+	publishes := !was.Standing.SetAside() || was.Standing == cluster.Parted
 	// Each write spoils a fence that is on its way. So hints only grow while the links are the same, and nothing is added
 	// to the finding of a cut until that has had time to be decided.
 	cut := len(silentPeers(was.Health)) > 1 && e.Now().Sub(e.linksAt) < e.Allow(settleTime, 4*part.WriteTrips) && slices.Equal(silentPeers(e.Links), silentPeers(was.Health))

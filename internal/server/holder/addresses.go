@@ -108,7 +108,7 @@ func NewAddresses(cfg AddressesConfig) *Addresses {
 
 // Claim writes this server in as the holder of what is new, orphaned or no longer as configured.
 func (a *Addresses) Claim() {
-	for _, own := range a.admitted() {
+	for _, own := range a.Own {
 		stored, known := a.View.Addresses[own.IP]
 		switch {
 		case !known:
@@ -128,7 +128,7 @@ func (a *Addresses) Claim() {
 			a.release(address.IP, 0)
 			a.Root.Write(store.Txn{
 				If:   []store.Cond{{Key: address.Key(), Rev: address.Rev}},
-				Then: append([]store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP), marks.Retire(address.IP)}, marks.Depart(a.View, address)...),
+				Then: append([]store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP), marks.Retire(address.IP)}, marks.Depart(address)...),
 			})
 		case address.Epoch <= a.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
@@ -160,7 +160,7 @@ func (a *Addresses) rewrite(address cluster.Address) {
 // put carries over since when the address has been reachable, if it is so before and after the write.
 func (a *Addresses) put(address cluster.Address) store.Op {
 	stays := a.View.Reachable(address.IP) && a.View.Servers[address.Holder].Draws(address)
-	if address.ReachedRev = 0; a.View.Level >= level.Two && !address.Fixed && stays {
+	if address.ReachedRev = 0; !address.Fixed && stays {
 		address.ReachedRev = a.View.Addresses[address.IP].ReachableSince()
 	}
 	return store.Op{Key: address.Key(), Value: codec.Encode(address)}
@@ -209,7 +209,7 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 	address.Epoch = max(address.Epoch, a.given[address.IP]) + 1
 	ops := []store.Op{a.put(address)}
 	if planned {
-		ops = append(ops, marks.Depart(a.View, address)...)
+		ops = append(ops, marks.Depart(address)...)
 	}
 	a.Root.Write(store.Txn{If: conditions, Then: ops, Urgent: true})
 }
@@ -281,7 +281,7 @@ func (a *Addresses) hold(address cluster.Address) {
 
 // Served reports whether each address that this node brings has a live holder.
 func (a *Addresses) Served() bool {
-	return !slices.ContainsFunc(a.admitted(), func(own cluster.Address) bool {
+	return !slices.ContainsFunc(a.Own, func(own cluster.Address) bool {
 		holder := a.View.Addresses[own.IP].Holder
 		return !a.View.Live(holder) || holder == a.Self && !a.Holds(own.IP)
 	})

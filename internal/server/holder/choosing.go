@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/base/inet"
-	"stayline/internal/cluster"
 )
 
 // settleTime keeps new calls off an inherited address until its old anchors have been reopened.
@@ -53,7 +52,7 @@ func (a *Addresses) chooseHome(ipv6 bool) netip.Addr {
 	if home.IsValid() {
 		return home
 	}
-	for _, own := range a.admitted() { // If no address works just now, this one is about to.
+	for _, own := range a.Own { // If no address works just now, this one is about to.
 		if own.IP.Is6() == ipv6 {
 			home = cmp.Or(home, own.IP)
 		}
@@ -68,11 +67,6 @@ func (a *Addresses) chooseHome(ipv6 bool) netip.Addr {
 		}
 	}
 	return home
-}
-
-// admitted returns those of Own that the cluster's level allows.
-func (a *Addresses) admitted() []cluster.Address {
-	return slices.DeleteFunc(slices.Clone(a.Own), func(own cluster.Address) bool { return a.View.Admits(own.IP) != nil })
 }
 
 // Lasting reports whether an address works, and is not about to stop.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part/parttest"
@@ -17,12 +16,12 @@ type noLoss struct{ Takeover }
 
 func (noLoss) IsQuiet(ident.Incarnation) bool { return false }
 
-func TestAnIPv6AddressWaitsForItsLevelAndServesOnlyItsFamily(t *testing.T) {
+func TestAnIPv6AddressIsClaimedAndServesOnlyItsFamily(t *testing.T) {
 	const self ident.Incarnation = 1
 	v4, v6 := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
 	m := &mover{loop: looptest.New(), ip: v6}
 	view := &cluster.View{
-		Level: level.One, Servers: map[ident.Incarnation]cluster.Server{self: {Incarnation: self}},
+		Servers:   map[ident.Incarnation]cluster.Server{self: {Incarnation: self}},
 		Addresses: map[netip.Addr]cluster.Address{v4: {IP: v4, Holder: self, Epoch: 1}},
 	}
 	a := NewAddresses(AddressesConfig{Env: parttest.Env(m.loop, view, self, m), Service: m, Takeover: noLoss{}, Own: []cluster.Address{{IP: v6}, {IP: v4}}})
@@ -32,11 +31,8 @@ func TestAnIPv6AddressWaitsForItsLevelAndServesOnlyItsFamily(t *testing.T) {
 		m.loop.Advance(time.Millisecond)
 		return a.Root.Writes(cluster.Address{IP: v6}.Key())
 	}
-	if claims() || !a.Served() || a.Home(true) != v4 {
-		t.Error("at level 1 the address must not count")
-	}
-	if view.Level = level.Two; !claims() || a.Served() {
-		t.Error("at level 2 it must be claimed")
+	if !claims() || a.Served() {
+		t.Error("the address must be claimed")
 	}
 	view.Addresses[v6], a.held[v6], a.homeView = cluster.Address{IP: v6, Holder: self, Epoch: 1}, heldAddress{epoch: 1}, nil
 	for _, ip := range []netip.Addr{v4, v6} {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 )
@@ -69,7 +68,7 @@ func NewInvitations(mover *Mover, network Network) *Invitations {
 
 // precede reports whether the address's planned moves begin with an invitation.
 func (v *Invitations) precede(address cluster.Address, heir ident.Incarnation) bool {
-	return v != nil && v.addresses.Move.Slow() && v.View.Level >= level.One && !address.Fixed && v.View.Servers[heir].CanServe(address)
+	return v != nil && v.addresses.Move.Slow() && !address.Fixed && v.View.Servers[heir].CanServe(address)
 }
 
 // invite does nothing while the address is on its way, from here or to here: a second request may restart the first.

@@ -10,7 +10,6 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
@@ -86,10 +85,9 @@ func TestAnAddressFollowsItsConnections(t *testing.T) {
 
 func TestTheWriteThatGivesAnAddressAwayStopsItsRosters(t *testing.T) {
 	m := newMover()
-	m.View.Level = level.Two
 	m.left()
 	m.loop.Advance(time.Millisecond)
-	departure := marks.Depart(m.View, m.View.Addresses[m.ip])[0]
+	departure := marks.Depart(m.View.Addresses[m.ip])[0]
 	if !slices.ContainsFunc(m.giving, func(op store.Op) bool { return op.Key == departure.Key }) {
 		t.Errorf("it wrote %v", m.giving)
 	}

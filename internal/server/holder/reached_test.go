@@ -7,7 +7,6 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
 	"stayline/internal/store"
@@ -18,8 +17,8 @@ func TestAnAddressKeepsItsAgeOnlyWithAnHeirThatDrawsIt(t *testing.T) {
 	address := cluster.Address{IP: netip.MustParseAddr("192.0.2.1"), Home: "lost", Holder: 1, Rev: 7}
 	a := NewAddresses(AddressesConfig{Env: &part.Env{}})
 	a.View = &cluster.View{
-		Level: level.Two, Addresses: map[netip.Addr]cluster.Address{address.IP: address},
-		Servers: map[ident.Incarnation]cluster.Server{2: {}, 3: {Mode: config.ModeFixed}},
+		Addresses: map[netip.Addr]cluster.Address{address.IP: address},
+		Servers:   map[ident.Incarnation]cluster.Server{2: {}, 3: {Mode: config.ModeFixed}},
 	}
 	for heir, wanted := range map[ident.Incarnation]store.Revision{2: 7, 3: 0} {
 		address.Holder = heir

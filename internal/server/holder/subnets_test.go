@@ -7,7 +7,6 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/config"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -25,7 +24,7 @@ func TestAnAddressThatLeavesItsSubnetAwaitsNoArrival(t *testing.T) {
 // No invitation could end, since the network is never told of it.
 func TestAnAddressThatNoServerCanAnnounceLeavesWithoutAnInvitation(t *testing.T) {
 	m := newMover()
-	m.View.Level, m.addresses.Move = level.Two, config.Move{Usual: time.Second, Longest: time.Second}
+	m.addresses.Move = config.Move{Usual: time.Second, Longest: time.Second}
 	m.View.Servers[firstHeir] = cluster.Server{Incarnation: firstHeir, Unrouted: "IPv4"}
 	if invitations := NewInvitations(m.Mover, nil); invitations.precede(m.View.Addresses[m.ip], firstHeir) || !invitations.precede(m.View.Addresses[m.ip], secondHeir) {
 		t.Error("only the heir that has a session is to be invited")

@@ -3,7 +3,6 @@ package owner
 import (
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/server/takeover"
 )
@@ -13,7 +12,7 @@ const noticeable = 200 * time.Millisecond
 
 // accountFor tells operators of an outage that has just ended.
 func (o *Owner) accountFor(since time.Time) {
-	if o.Now().Sub(since) < noticeable || o.View.Level < level.One {
+	if o.Now().Sub(since) < noticeable {
 		return
 	}
 	outage := cluster.Outage{Server: o.Name, From: since, Until: o.Now()}

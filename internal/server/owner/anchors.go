@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/call/leg"
@@ -167,7 +166,7 @@ func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, trie
 	}
 	asked.cancel = o.Loop.After(answerTime, asked.again)
 	c.allocations = append(c.allocations, asked)
-	if c.emergency && wanted.Leaves == leg.ForEmergencies || o.View.Level < level.Three && !o.Addresses.Holds(ip) {
+	if c.emergency && wanted.Leaves == leg.ForEmergencies {
 		wanted.Leaves = leg.NoReserve
 	}
 	o.Orders.Submit(o.order(c, ip, peer.ToHolder{Allocate: &wanted.Leg, Leaves: wanted.Leaves, Ticket: ticket}))

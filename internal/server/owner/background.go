@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/server/callstore"
 )
@@ -10,10 +9,6 @@ import (
 // one (journal/bugs/slow-disks-miss-a-reinvite.md).
 func (o *Owner) saveInBackground(c *hosted) {
 	st := c.outcome(call.Effects{Save: true}, o.View.Level)
-	if o.View.Level < level.Two {
-		o.save(st)
-		return
-	}
 	if o.halt(st) {
 		return
 	}

@@ -100,12 +100,7 @@ func (e encoded) Encode(level.Level) []byte { return e.value }
 
 // owned returns the ownership record that the call's next save writes, but for its audio.
 func (o *Owner) owned(c *hosted, summary cluster.CallSummary) cluster.Owned {
-	if summary.SavedAt = o.Now(); o.View.Level >= level.One {
-		summary.SavedUnder = max(c.epoch, 1)
-	}
-	if o.View.Level < level.Three {
-		summary.AnsweredAt, summary.Direction = time.Time{}, ""
-	}
+	summary.SavedAt, summary.SavedUnder = o.Now(), max(c.epoch, 1)
 	owned := cluster.Owned{ID: c.id, Owner: o.Self, Epoch: max(c.epoch, 1), Summary: summary, Offered: c.heir != 0}
 	// An ended call is soon gone, and filing it elsewhere would cost the store another key.
 	if owned.Via = c.via; !owned.Summary.Ended || !c.via.IsValid() {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -31,7 +30,7 @@ type choices struct {
 
 // Check is called every ProbeEvery.
 func (h *Holder) Check() {
-	if h.View.Level < level.Two || !h.config.Leased() || !h.View.Live(h.Self) {
+	if !h.config.Leased() || !h.View.Live(h.Self) {
 		return
 	}
 	h.choose()

@@ -10,7 +10,6 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -92,7 +91,7 @@ func (t *Tenure) ask(ctx context.Context, k keeper, greeting hello) offer {
 // dial greets the backup over one way only, since each greeting makes a replica. Only a far backup is worth a detour.
 func (l *link) dial() (channel, error) {
 	s, to, greeting := l.tenure.service, l.backup.Endpoint, hello{Replica: l.id}
-	if s.view().Level < level.Two || !(placing{s.cfg.Self.Place, l.tenure.address}).far(l.backup) {
+	if !(placing{s.cfg.Self.Place, l.tenure.address}).far(l.backup) {
 		return s.dial(l.ctx, to, greeting)
 	}
 	c, err := byAnyWay(l.ctx, s, to, func(ctx context.Context, first ident.Endpoint) (channel, error) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 )
@@ -79,7 +78,7 @@ func TestMarksOutliveTheirSiteThoughTheOtherIsSetAside(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, tiebreaker, patience)
 			w.end()
-			w.view.Level, w.view.Members.List = level.Two, []cluster.Member{{Endpoint: w.view.Servers[tiebreaker].Endpoint}}
+			w.view.Members.List = []cluster.Member{{Endpoint: w.view.Servers[tiebreaker].Endpoint}}
 			w.fence(tiebreaker)
 			w.change(far, func(s *cluster.Server) { s.Place.Site = "far" })
 			setAside(w)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -17,7 +16,7 @@ func (t *Tenure) excuseFenced(ctx context.Context) {
 	for ctx.Err() == nil {
 		view := t.service.latest.Load()
 		// While the view shows the address here, any heir's will show these fences too.
-		if seen, held := view.Addresses[t.address.IP], t.address; view.Level >= level.One && view.Live(held.Holder) && seen.Holder == held.Holder && seen.Epoch == held.Epoch {
+		if seen, held := view.Addresses[t.address.IP], t.address; view.Live(held.Holder) && seen.Holder == held.Holder && seen.Epoch == held.Epoch {
 			t.mu.Lock()
 			if i := slices.IndexFunc(t.links, func(l *link) bool { return view.Fenced(l.id.Backup) && !l.sole }); i >= 0 && !slices.Contains(t.links, t.excused) {
 				t.excused = t.links[i]
@@ -48,7 +47,7 @@ func safest(view *cluster.View, left roster, offers []offer) (best offer, found 
 	byAge := func(a, b offer) int { return cmp.Compare(a.first.Number, b.first.Number) }
 	sure := slices.DeleteFunc(slices.Clone(offers), func(o offer) bool {
 		const holderAndOne = 2
-		return view.Level >= level.One && len(left.Keepers) > holderAndOne && o.keeper.Incarnation != left.Holder && view.Fenced(o.keeper.Incarnation)
+		return len(left.Keepers) > holderAndOne && o.keeper.Incarnation != left.Holder && view.Fenced(o.keeper.Incarnation)
 	})
 	switch {
 	case len(sure) > 0:

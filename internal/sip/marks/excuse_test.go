@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"stayline/internal/base/codec"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -17,7 +16,6 @@ func TestPhonesDoNotWaitForAFencedBackupAndNoHeirGetsItsMarks(t *testing.T) {
 	for fates := range 9 {
 		t.Run(fmt.Sprint(fates/3, fates%3), func(t *testing.T) {
 			w := newWorld(t, 6, patience)
-			w.view.Level = level.One
 			replicas := w.awaitBackups(backups)
 			w.wantConfirmed(w.put(1, "stale"))
 			w.store.writable.Lock()
@@ -50,7 +48,6 @@ func TestNeitherASecondNorTheOnlyFencedBackupIsExcused(t *testing.T) {
 	t.Parallel()
 	for _, named := range []int{1, backups} {
 		w := newWorld(t, named+1, patience)
-		w.view.Level = level.One
 		replicas := w.awaitBackups(named)
 		w.store.writable.Lock()
 		for _, r := range replicas[max(0, named-2):] {

@@ -147,7 +147,7 @@ func (w *world) beginAdopting(address cluster.Address) {
 func (w *world) awaitBackup(suits func(ident.Incarnation) bool) *replica {
 	w.t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if id, _ := read[replicaID](w.t.Context(), w.store, storeKey(serviceIP)); id.Epoch == w.address.Epoch && suits(id.Backup) {
+		if id, _ := read[replicaID](w.t.Context(), w.store, storeKey(serviceIP)); id.Epoch == w.address.Epoch && id.Backup != 0 && suits(id.Backup) {
 			if r := w.services[id.Backup].shelf.find(id); r != nil {
 				return r
 			}

@@ -7,7 +7,6 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -35,10 +34,7 @@ func departureKey(ip netip.Addr) string { return "marks/" + ip.String() + "/depa
 
 // Depart returns what goes with each write by which a live server gives an address up, or retires it. No write of the
 // roster that it has submitted applies afterwards. A fence does the same for every other way in which an address leaves.
-func Depart(view *cluster.View, address cluster.Address) []store.Op {
-	if view.Level < level.Two {
-		return nil
-	}
+func Depart(address cluster.Address) []store.Op {
 	return []store.Op{{Key: departureKey(address.IP), Value: codec.Encode(address.Epoch)}}
 }
 
@@ -59,7 +55,7 @@ func (r roster) at(k keeper) replicaID { return r.with([]keeper{k}).replicaID }
 // check has a transaction read the roster too, and finds the condition under which the tenure may replace that. It is
 // called with recording held.
 func (t *Tenure) check(ctx context.Context, txn store.Txn) (named roster, applied bool) {
-	held, departs := t.address, t.service.view().Level >= level.Two
+	held := t.address
 	txn.Reads = []store.Query{{Key: held.Key()}, {Key: storeKey(held.IP)}, {Key: departureKey(held.IP)}}
 	result := submit(ctx, t.service.cfg.Store, txn)
 	if t.stillHeld = (store.Cond{}); result.Err != nil {
@@ -68,11 +64,9 @@ func (t *Tenure) check(ctx context.Context, txn store.Txn) (named roster, applie
 	// An heir that a fence names holds the address before the store shows that, or even the last holder.
 	switch stored, rev := decode[cluster.Address](result.Pages[0]); {
 	case rev == 0 || (held.From == 0 || stored.Epoch >= held.Epoch) && (stored.Holder != held.Holder || stored.Epoch != held.Epoch):
-	case departs: // The address's own revision would fail a write that follows the heir's first of the address.
+	default: // The address's own revision would fail a write that follows the heir's first of the address.
 		_, departed := decode[ident.Epoch](result.Pages[2])
 		t.stillHeld = store.Cond{Key: departureKey(held.IP), Rev: departed}
-	default:
-		t.stillHeld = store.Cond{Key: held.Key(), Rev: rev}
 	}
 	named, _ = decode[roster](result.Pages[1])
 	return named, result.OK

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"stayline/internal/base/codec"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -14,7 +13,6 @@ func inheritWhileWritesWait(t *testing.T) (w *world, submitted int32) {
 	w = newWorld(t, 3, patience)
 	w.awaitBackups(2)
 	w.crash(1)
-	w.view.Level = level.Two
 	w.store.writable.Lock()
 	before := w.store.asked.Load()
 	w.hold(cluster.Address{IP: serviceIP, Holder: 2, Epoch: 2, From: 1})
@@ -38,7 +36,7 @@ func TestARosterDoesNotFollowTheWriteThatGivesItsAddressAway(t *testing.T) {
 	t.Parallel()
 	w, _ := inheritWhileWritesWait(t)
 	given := cluster.Address{IP: serviceIP, Holder: 3, Epoch: 3, Planned: true}
-	w.store.apply(store.Txn{Then: append(Depart(&w.view, w.address), store.Op{Key: given.Key(), Value: codec.Encode(given)})})
+	w.store.apply(store.Txn{Then: append(Depart(w.address), store.Op{Key: given.Key(), Value: codec.Encode(given)})})
 	w.store.writable.Unlock()
 	if w.wantUnconfirmed(w.put(1, "late")); w.named().Epoch != 1 {
 		t.Errorf("the store names %v", w.named())

@@ -74,8 +74,6 @@ type Session struct {
 type Site struct {
 	RTP  netip.AddrPort
 	Rand *rand.Rand
-	// DeclinesVideo is set while an heir could not know of an sdp.Video.
-	DeclinesVideo bool
 }
 
 // Codecs returns those on which the end and we agree, under the end's numbers.
@@ -110,9 +108,6 @@ func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, pt
 	}
 	if frame.WebRTC != nil {
 		frame.WebRTC, frame.Codecs = s.offerWebRTC(frame.WebRTC), frame.Codecs.ForWebRTC()
-		if at.DeclinesVideo {
-			frame.WebRTC.Tagged = sdp.Video{}
-		}
 	}
 	return frame
 }

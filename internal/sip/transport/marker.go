@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/level"
 	"stayline/internal/sip/connection"
 	"stayline/internal/sip/marks"
 )
@@ -36,9 +35,6 @@ func (m *marker) mark(next func(clock.Boot) (connection.Mark, bool)) (wait func(
 	if m.id == 0 {
 		m.id = rand.Uint64() | 1
 		c.wire.pace()
-	}
-	if now := c.site.t.cfg.Level; now != nil && now() < level.Three {
-		mark.Earlier, mark.Queue = nil, nil
 	}
 	mark.Flow, mark.Epoch, mark.Name = c.flow, c.site.epoch, c.name
 	confirmed, covers := c.site.backup.Put(marks.Mark{Connection: m.id, Rank: int64(mark.Urge), Data: mark.Encode()}), mark.TCP.Next

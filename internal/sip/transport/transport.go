@@ -16,7 +16,6 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
-	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
@@ -87,8 +86,6 @@ type Config struct {
 	IsCarrier func(flow sip.Flow) bool
 	// Listens, if set, reports whether a carrier's host is known to take connections from us.
 	Listens func(host netip.Addr) bool
-	// Level, if set, returns the cluster's.
-	Level func() level.Level
 	// MaxConnections bounds connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate

@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"stayline/internal/base/level"
 	"stayline/internal/sip"
 	"stayline/internal/sip/connection"
 	"stayline/internal/sip/tlsrecord"
@@ -14,13 +13,9 @@ import (
 
 // upgrade does WebSocket's handshake, whose bytes need no mark, and reports whether the stream can be served.
 func (c *stream) upgrade(secure *tlsrecord.Conn) bool {
-	cfg := &c.site.t.cfg
 	var err error
-	if cfg.Level != nil {
-		err = cfg.Level().Require(level.Two, "SIP over WebSocket")
-	}
-	if c.reader.frames, err = websocket.Accept(secure, err); err != nil {
-		cfg.Log.Debug("refusing a WebSocket", "from", c.flow.Remote, "error", err)
+	if c.reader.frames, err = websocket.Accept(secure); err != nil {
+		c.site.t.cfg.Log.Debug("refusing a WebSocket", "from", c.flow.Remote, "error", err)
 		c.wire.hush.end()
 		_ = c.wire.CloseWrite()
 		c.wire.linger()

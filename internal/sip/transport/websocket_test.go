@@ -15,7 +15,6 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 	"github.com/gobwas/ws"
 
-	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/sip"
 	"stayline/internal/sip/connection"
@@ -186,14 +185,6 @@ func TestABadMessageKeepsItsWebSocketAndABadFrameEndsIt(t *testing.T) {
 			t.Error(err)
 		}
 		eventually(t, "the connection and its mark are gone", func() bool { return !r.Connected(p.flow) && len(r.backup.left()) == 0 })
-	}
-}
-
-func TestWebSocketsWaitForTheirLevel(t *testing.T) {
-	cfg := withCertificate(t, "server.test")
-	cfg.Level = func() level.Level { return level.One }
-	if _, err := newRig(t, someIP(), cfg).dialWebSocket(); !errors.Is(err, ws.StatusError(503)) {
-		t.Error(err)
 	}
 }
 

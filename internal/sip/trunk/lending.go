@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
 	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 )
@@ -41,7 +40,7 @@ type borrowing struct {
 
 // borrowSoon first lets the other survivors of a loss take their own turns.
 func (m *Manager) borrowSoon() {
-	if !m.borrowing.next.Running() && m.view.Level >= level.Three {
+	if !m.borrowing.next.Running() {
 		m.borrowing.next.Start(m.cfg.Loop, 2*borrowEvery, m.borrow)
 	}
 }

@@ -22,9 +22,9 @@ var errNoSIP = errors.New("offer the subprotocol " + Subprotocol)
 // visitorText is for somebody who has opened the port as a page, as a rule in order to accept its certificate.
 const visitorText = "This port takes SIP over WebSocket. Your browser has accepted its certificate, so a web phone can now connect."
 
-// Accept answers a client's opening request, and refuses it if there is an obstacle. Any path and origin will do, since
+// Accept answers a client's opening request. Any path and origin will do, since
 // a phone logs in by SIP and never by a cookie.
-func Accept(conn io.ReadWriter, obstacle error) (*State, error) {
+func Accept(conn io.ReadWriter) (*State, error) {
 	limited := &io.LimitedReader{R: conn, N: maxRequest}
 	reader := bufio.NewReader(limited)
 	request, err := readRequest(reader)
@@ -49,9 +49,6 @@ func Accept(conn io.ReadWriter, obstacle error) (*State, error) {
 	case agreed.Protocol == "":
 		err = errNoSIP
 		refuse(conn, http.StatusBadRequest, err.Error())
-	case obstacle != nil:
-		err = obstacle
-		refuse(conn, http.StatusServiceUnavailable, err.Error())
 	default:
 		_, err = response.WriteTo(conn)
 	}

@@ -1,7 +1,6 @@
 package websocket
 
 import (
-	"errors"
 	"io"
 	"reflect"
 	"slices"
@@ -111,22 +110,19 @@ func FuzzFrames(f *testing.F) {
 const opening = "GET /any HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: keep-alive, Upgrade\r\nSec-WebSocket-Version: 13\r\n" +
 	"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Extensions: permessage-deflate\r\nSec-WebSocket-Protocol: xmpp, sip\r\n\r\n"
 
-func accept(request string, obstacle error) (*State, string) {
+func accept(request string) (*State, string) {
 	var response strings.Builder
 	state, _ := Accept(struct {
 		io.Reader
 		io.Writer
-	}{strings.NewReader(request), &response}, obstacle)
+	}{strings.NewReader(request), &response})
 	return state, response.String()
 }
 
 func TestOpeningRequests(t *testing.T) {
-	state, response := accept(opening+string(frame(ws.OpText, true, "early")), nil)
+	state, response := accept(opening + string(frame(ws.OpText, true, "early")))
 	if !strings.Contains(response, "s3pPLMBiTxaQ9kYGzzhZRbK+xOo=") || !strings.Contains(response, "Protocol: sip\r\n") || strings.Contains(response, "deflate") ||
 		string(state.Next().Message) != "early" {
-		t.Error(response)
-	}
-	if state, response := accept(opening, errors.New("not yet")); state != nil || !strings.Contains(response, " 503 ") || !strings.Contains(response, "not yet") {
 		t.Error(response)
 	}
 	for request, want := range map[string]string{
@@ -136,7 +132,7 @@ func TestOpeningRequests(t *testing.T) {
 		"REGISTER sip:a SIP/2.0\r\n":                                  " 400 ",
 		"GET / HTTP/1.1\r\n" + strings.Repeat("a: b\r\n", maxRequest): " 431 ",
 	} {
-		if state, response := accept(request, nil); state != nil || !strings.Contains(response, want) {
+		if state, response := accept(request); state != nil || !strings.Contains(response, want) {
 			t.Errorf("%.40q got %q, want %q", request, response, want)
 		}
 	}
@@ -145,7 +141,7 @@ func TestOpeningRequests(t *testing.T) {
 func FuzzAccept(f *testing.F) {
 	f.Add(opening)
 	f.Fuzz(func(t *testing.T, request string) {
-		if state, response := accept(request, nil); (state != nil) != strings.HasPrefix(response, "HTTP/1.1 101 ") {
+		if state, response := accept(request); (state != nil) != strings.HasPrefix(response, "HTTP/1.1 101 ") {
 			t.Errorf("state %v with %q", state, response)
 		}
 	})

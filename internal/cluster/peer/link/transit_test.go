@@ -7,7 +7,6 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
-	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer/link"
@@ -28,7 +27,7 @@ func TestServersOnTwoSubnetsConnectThroughAMember(t *testing.T) {
 	receiver, sender := start(t, secret, two), start(t, secret, one)
 	two.Endpoint.AddrPort = netip.AddrPortFrom(two.Endpoint.Addr(), 7500) // Only the member knows where it listens.
 	sender.SetView(&cluster.View{
-		Level: level.Two, Servers: map[ident.Incarnation]cluster.Server{1: one, 2: two},
+		Servers: map[ident.Incarnation]cluster.Server{1: one, 2: two},
 		Members: cluster.Members{List: []cluster.Member{{Name: "absent", Endpoint: endpoint(t)}, {Name: "member", Endpoint: member}}},
 	})
 	for deadline := time.Now().Add(time.Minute); len(receiver.got) == 0; time.Sleep(10 * time.Millisecond) {

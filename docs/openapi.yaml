@@ -475,6 +475,7 @@ components:
           type: string
         ring_s:
           format: int64
+          minimum: 1
           type: integer
         voicemail:
           $ref: "#/components/schemas/Voicemail"
@@ -826,6 +827,7 @@ components:
           type: integer
         timeout_s:
           format: int64
+          minimum: 1
           type: integer
       required:
         - extension
@@ -1543,6 +1545,7 @@ components:
           type: string
         return_s:
           format: int64
+          minimum: 1
           type: integer
         slots:
           items:
@@ -1611,6 +1614,7 @@ components:
           type: boolean
         ring_s:
           format: int64
+          minimum: 1
           type: integer
         srtp:
           type: boolean
@@ -1697,9 +1701,11 @@ components:
           $ref: "#/components/schemas/Hours"
         max_wait_s:
           format: int64
+          minimum: 1
           type: integer
         max_waiting:
           format: int64
+          minimum: 1
           type: integer
         music:
           type: string
@@ -1721,6 +1727,7 @@ components:
           type: string
         ring_s:
           format: int64
+          minimum: 1
           type: integer
         strategy:
           description: longest_idle (the default), ring_all or in_order.
@@ -2057,6 +2064,7 @@ components:
           type: boolean
         max_parties:
           format: int64
+          minimum: 1
           type: integer
         moderator_pin:
           type: string
@@ -2386,6 +2394,7 @@ components:
           type: string
         max_call_s:
           format: int64
+          minimum: 1
           type: integer
         max_calls:
           format: int64
@@ -2398,6 +2407,7 @@ components:
             - "null"
         message_days:
           format: int64
+          minimum: 1
           type: integer
         music:
           type: string
@@ -2440,9 +2450,11 @@ components:
           type: string
         recording_days:
           format: int64
+          minimum: 1
           type: integer
         recording_mb:
           format: int64
+          minimum: 1
           type: integer
         recording_webhook:
           type: string
@@ -2458,6 +2470,7 @@ components:
             - "null"
         storage_mb:
           format: int64
+          minimum: 1
           type: integer
       required:
         - name
@@ -2481,6 +2494,7 @@ components:
           type: string
         ring_s:
           format: int64
+          minimum: 1
           type: integer
         tenant:
           type: string
@@ -2515,6 +2529,7 @@ components:
           type: string
         timeout_s:
           format: int64
+          minimum: 1
           type: integer
       required:
         - tenant
@@ -2527,6 +2542,7 @@ components:
           type: string
         return_s:
           format: int64
+          minimum: 1
           type: integer
         slots:
           items:
@@ -2577,6 +2593,7 @@ components:
           type: boolean
         ring_s:
           format: int64
+          minimum: 1
           type: integer
         srtp:
           type: boolean
@@ -2612,9 +2629,11 @@ components:
           $ref: "#/components/schemas/Hours"
         max_wait_s:
           format: int64
+          minimum: 1
           type: integer
         max_waiting:
           format: int64
+          minimum: 1
           type: integer
         music:
           type: string
@@ -2636,6 +2655,7 @@ components:
           type: string
         ring_s:
           format: int64
+          minimum: 1
           type: integer
         strategy:
           description: longest_idle (the default), ring_all or in_order.
@@ -2659,6 +2679,7 @@ components:
           type: boolean
         max_parties:
           format: int64
+          minimum: 1
           type: integer
         moderator_pin:
           type: string
@@ -2766,6 +2787,7 @@ components:
           type: integer
         reinvites_per_s:
           format: int64
+          minimum: 1
           type: integer
         require_encryption:
           type: boolean
@@ -2916,9 +2938,11 @@ components:
           type: string
         max_messages:
           format: int64
+          minimum: 1
           type: integer
         max_s:
           format: int64
+          minimum: 1
           type: integer
         pin:
           type: string

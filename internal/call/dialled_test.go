@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -106,7 +107,7 @@ func TestADeadDeviceDoesNotHoldUpBusy(t *testing.T) {
 	for _, ring := range []int{3, 60} {
 		scripted(t, func(w *world) {
 			w.provision(func(f *directory.File) {
-				f.Tenants[0].Phones[2].RingSeconds, f.Tenants[0].Phones[2].Forward = ring, &directory.Forward{Busy: "101"}
+				f.Tenants[0].Phones[2].RingSeconds, f.Tenants[0].Phones[2].Forward = limit.Positive(ring), &directory.Forward{Busy: "101"}
 			})
 			desk, cover := w.phone("102"), w.phone("101")
 			w.phone("102").Off = true
@@ -204,7 +205,7 @@ func TestABusyForwardAfterAnAnnouncementIsNoLoop(t *testing.T) {
 func TestAGroupOfMobilesCountsAsOneRoundOfALoop(t *testing.T) {
 	scripted(t, func(w *world) {
 		w.withMenus(announceThenForward, func(t *directory.Tenant) {
-			t.MaxCalls, t.Menus[0].NoInput = 24, "560"
+			t.MaxCalls, t.Menus[0].NoInput = new(24), "560"
 			t.Groups = append(t.Groups, directory.Group{Extension: "560", Members: []directory.Destination{outside, otherOutside, "+14155550178"}})
 		})
 		from := w.carrier("second")
@@ -220,7 +221,7 @@ func TestAGroupOfMobilesCountsAsOneRoundOfALoop(t *testing.T) {
 func TestAnAnnouncementThatLeadsToAnEmergencyNumberHoldsNobodyBack(t *testing.T) {
 	scripted(t, func(w *world) {
 		w.withMenus(announceThenForward, func(t *directory.Tenant) {
-			t.MaxCalls, t.Menus[0].NoInput = 24, "560"
+			t.MaxCalls, t.Menus[0].NoInput = new(24), "560"
 			t.Groups = append(t.Groups, directory.Group{Extension: "560", Members: []directory.Destination{"911"}})
 		})
 		from := w.carrier("second")

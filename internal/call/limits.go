@@ -1,7 +1,6 @@
 package call
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -81,7 +80,7 @@ func (m *limits) counted(s *step, e Counted) {
 		l.Place.Counted = true
 		tenant, _ := s.Directory.Tenant(l.Party.Tenant)
 		trunk, _ := s.Directory.Trunk(l.Trunk)
-		tenantLines, trunkLines := cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls), cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
+		tenantLines, trunkLines := tenant.Lines(), trunk.Lines()
 		tenantFull, trunkFull := !l.Party.Feature && uses[tenantScope(l)] > tenantLines, uses[trunkScope(l)] > trunkLines
 		share := max(min(tenantLines, trunkLines)/forwardShare, minForwards)
 		waits := s.forwards(l) && s.othersForwards(uses) >= share

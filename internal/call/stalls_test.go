@@ -7,7 +7,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
-	"stayline/internal/call/routing"
+	"stayline/internal/provision/directory"
 )
 
 // stallsAtFirstTrunk returns a call, and its legs to a trunk that has sent only 100 Trying and to the spare, which has too.
@@ -29,7 +29,7 @@ func TestOfAStalledTrunkAndItsSpareTheFirstToRingKeepsTheCall(t *testing.T) {
 	for _, takeover := range []bool{false, true} {
 		for winner := range 2 {
 			scripted(t, func(w *world) {
-				w.others = map[call.Scope]int{"tenant/acme": routing.DefaultTenantCalls - 1} // The two take one line.
+				w.others = map[call.Scope]int{"tenant/acme": directory.Tenant{}.Lines() - 1} // The two take one line.
 				a, stalled, spare := w.stallsAtFirstTrunk()
 				if takeover {
 					w.takeOver()

@@ -9,7 +9,7 @@ import (
 
 func TestAFormerTenantsCallTakesNoLineOfItsNamesakes(t *testing.T) {
 	scripted(t, func(w *world) {
-		oneLine := func(f *directory.File) { f.Tenants[0].MaxCalls = 1 }
+		oneLine := func(f *directory.File) { f.Tenants[0].MaxCalls = new(1) }
 		w.provision(oneLine)
 		carrier := w.carrier("first")
 		w.connect(w.phone("100"), outside, carrier)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/level"
+	"stayline/internal/base/limit"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
 	"stayline/internal/recording"
@@ -21,7 +22,7 @@ func TestACallIsRecordedUnlessAQuotaWasSetAndThenItsRecordSaysSo(t *testing.T) {
 		scripted(t, func(w *world) {
 			w.view.Level = c.reached
 			w.provision(func(f *directory.File) {
-				f.Tenants[0].Record, f.Tenants[0].RecordingMB = directory.RecordAlways, c.quota
+				f.Tenants[0].Record, f.Tenants[0].RecordingMB = directory.RecordAlways, limit.Positive(c.quota)
 			})
 			w.books.notes[recording.UsedKey(notes.Tenant{Name: "acme"})] = binary.AppendVarint(nil, 1<<50)
 			a, b := w.connect(w.carrier("second"), reception, w.phone("100"))

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/lab/trace"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
@@ -43,7 +44,7 @@ func provisionAnswered(file *directory.File) {
 			{Extension: salesMenu, Greeting: "sales", Keys: map[string]directory.Destination{"5": bob, "7": carol}},
 			{Extension: announcement, Greeting: "closed"},
 		}
-		tenant.Parking = &directory.Parking{Extension: "700", Slots: []string{slot}, ReturnSeconds: int(returnTime.Seconds())}
+		tenant.Parking = &directory.Parking{Extension: "700", Slots: []string{slot}, ReturnSeconds: limit.Positive(returnTime.Seconds())}
 		tenant.Phones = append(tenant.Phones, directory.Phone{Extension: box, Password: password, Voicemail: &directory.Voicemail{PIN: boxPIN}})
 		tenant.Groups = append(tenant.Groups, directory.Group{Extension: longWay, Members: []directory.Destination{bob}}, directory.Group{Extension: helpline, Members: []directory.Destination{bob}})
 		for _, decoy := range []string{"310", "312", "302", "33102", "31102", "31002", "02", "10"} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/provision/directory"
 )
 
@@ -12,7 +13,7 @@ func TestASoleHeirUsesItsCarriersWholeRateAndNoMore(t *testing.T) {
 	const calls = 12
 	tellEach(t, Plan{}, []int{2, 3}, func(s *stage, rate int) {
 		file := provisioning()
-		file.Trunks[0].ReinvitesPerSecond = rate
+		file.Trunks[0].ReinvitesPerSecond = limit.Positive(rate)
 		s.world.changed = build(file).(*directory.Snapshot)
 		var callers, carriers []*end
 		for range calls {

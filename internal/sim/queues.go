@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 	"stayline/internal/provision/directory"
@@ -38,7 +39,7 @@ var queuesProvisioned = sync.OnceValue(func() directory.Directory {
 			{Extension: everybody, Agents: both, Strategy: directory.RingAll},
 			{Extension: ladder, Agents: both, Strategy: directory.InOrder, RingSeconds: 3},
 			{Extension: urgent, Agents: both[:1], Priority: 1},
-			{Extension: unstaffed, Agents: []directory.Destination{secure}, MaxWaiting: 1, MaxWaitSeconds: int(longestWait.Seconds()), Overflow: carol},
+			{Extension: unstaffed, Agents: []directory.Destination{secure}, MaxWaiting: 1, MaxWaitSeconds: limit.Positive(longestWait.Seconds()), Overflow: carol},
 			{Extension: onCall, Agents: []directory.Destination{outside}},
 		}
 		for _, q := range tenant.Queues {

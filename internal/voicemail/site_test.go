@@ -17,6 +17,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/limit"
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
@@ -99,7 +100,7 @@ func siteAround(t *testing.T, log *ledgertest.Log, send delivery.Sender) *site {
 
 func (s *site) provision(file directory.File, messageDays int) {
 	phones := []directory.Phone{{Extension: "101", Password: "secret", Voicemail: &directory.Voicemail{Email: "ann@acme.example"}}}
-	file.Tenants = []directory.Tenant{{Name: "acme", Domain: "acme.test", MessageDays: messageDays, Phones: phones}, {Name: "beta", Domain: "beta.test"}}
+	file.Tenants = []directory.Tenant{{Name: "acme", Domain: "acme.test", MessageDays: limit.Positive(messageDays), Phones: phones}, {Name: "beta", Domain: "beta.test"}}
 	s.dir.Store(must(directory.Build(file)).(*directory.Snapshot))
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/limit"
 )
 
 // Node is the file that `stayline serve` reads. Omitted values take the defaults given here.
@@ -34,7 +35,7 @@ type Node struct {
 	Mail       Mail          `yaml:"mail,omitempty"`
 	Shaken     Shaken        `yaml:"shaken,omitempty"`
 	// MaxCalls is where new calls are refused: 4000. Calls that are taken over never are.
-	MaxCalls int `yaml:"max_calls,omitempty"`
+	MaxCalls limit.Positive `yaml:"max_calls,omitempty"`
 	// HEP is the UDP address of a collector that gets a copy of every call's SIP messages.
 	HEP netip.AddrPort `yaml:"hep,omitempty"`
 }

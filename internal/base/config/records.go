@@ -4,15 +4,17 @@ import (
 	"net/netip"
 	"net/url"
 	"time"
+
+	"stayline/internal/base/limit"
 )
 
 // Records says where call records go, and how long they stay. It is the same on every member.
 type Records struct {
-	// RetentionDays deletes records that ended longer ago, once every receiver has them. 0 deletes nothing.
-	RetentionDays     int    `yaml:"retention_days,omitempty"`
-	PostgresURLFile   string `yaml:"postgres_url_file,omitempty"` // A file, because the URL holds a password.
-	WebhookURL        string `yaml:"webhook_url,omitempty"`
-	WebhookSecretFile string `yaml:"webhook_secret_file,omitempty"`
+	// RetentionDays deletes records that ended longer ago, once every receiver has them. Without it none is deleted.
+	RetentionDays     limit.Positive `yaml:"retention_days,omitempty"`
+	PostgresURLFile   string         `yaml:"postgres_url_file,omitempty"` // A file, because the URL holds a password.
+	WebhookURL        string         `yaml:"webhook_url,omitempty"`
+	WebhookSecretFile string         `yaml:"webhook_secret_file,omitempty"`
 }
 
 const maxRetentionDays = 36_500

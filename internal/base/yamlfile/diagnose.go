@@ -13,6 +13,8 @@ import (
 
 	"github.com/agnivade/levenshtein"
 	"go.yaml.in/yaml/v3"
+
+	"stayline/internal/base/limit"
 )
 
 // diagnose finds the first node that does not fit its Go type. The library's own errors speak of Go types,
@@ -96,6 +98,8 @@ func describe(want reflect.Type) string {
 	switch want {
 	case reflect.TypeFor[time.Duration]():
 		return "a duration with its unit, such as 160ms"
+	case reflect.TypeFor[limit.Positive]():
+		return limit.Wanted
 	case reflect.TypeFor[netip.Addr]():
 		return "an IP address, such as 192.0.2.1"
 	case reflect.TypeFor[netip.Prefix]():

@@ -8,14 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/provision/directory"
 )
 
 // The limits that apply where the directory sets none.
 const (
-	DefaultTenantCalls = 100
-	DefaultTrunkCalls  = 1000
-	DefaultMaxCall     = 4 * time.Hour
+	DefaultMaxCall = 4 * time.Hour
 
 	phoneRing    = 60 * time.Second
 	forwardRing  = 20 * time.Second // Before a forward on no answer, and for each member of a group in order.
@@ -363,6 +362,6 @@ func MaxCall(tenant directory.Tenant) time.Duration {
 	return seconds(tenant.MaxCallSeconds, DefaultMaxCall)
 }
 
-func seconds(n int, otherwise time.Duration) time.Duration {
+func seconds(n limit.Positive, otherwise time.Duration) time.Duration {
 	return cmp.Or(time.Duration(n)*time.Second, otherwise)
 }

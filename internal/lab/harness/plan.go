@@ -12,6 +12,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/limit"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/scenario"
@@ -99,7 +100,7 @@ func (h *harness) plan(ctx context.Context) ([]config.Node, error) {
 	h.layout.TLSCA, h.layout.TLSName = sip.TLSCert, tlsName
 	for i := range nodes {
 		if node := &nodes[i]; node.Server {
-			node.SIP, node.MaxCalls = sip, s.MaxCalls
+			node.SIP, node.MaxCalls = sip, limit.Positive(s.MaxCalls)
 			switch s.Addresses {
 			case scenario.Floating:
 				if h.network != nil {

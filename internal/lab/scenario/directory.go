@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/provision/directory"
 )
 
@@ -24,7 +25,7 @@ func (p *Population) Directory(hosts []netip.AddrPort, servers [][]netip.Addr) d
 	for i, trunk := range p.Trunks {
 		entry := directory.Trunk{
 			Name: trunk.Name, Host: hosts[i].String(), Address: trunk.Address(servers).String(),
-			MaxCalls: unlimited, ReinvitesPerSecond: p.scenario.TrunkReinvitesPerSecond,
+			MaxCalls: new(unlimited), ReinvitesPerSecond: limit.Positive(p.scenario.TrunkReinvitesPerSecond),
 		}
 		if trunk.Registers {
 			entry.Register, entry.RegisterSeconds = true, int(p.scenario.TrunkRegisterInterval)
@@ -65,10 +66,10 @@ func (p *Population) destination(phone int) directory.Destination {
 
 func (p *Population) provision(tenant Tenant) directory.Tenant {
 	s := p.scenario
-	ring := int(s.Ring[1]) + 30 // Callers give up before the server does.
+	ring := limit.Positive(s.Ring[1]) + 30 // Callers give up before the server does.
 	entry := directory.Tenant{
 		Name: tenant.Name, Domain: tenant.Domain, CallerID: p.Phones[tenant.Phones[0]].Direct,
-		Allow: []string{"+"}, MaxCalls: unlimited, MaxCallSeconds: int(s.Length().Seconds()) + 3600,
+		Allow: []string{"+"}, MaxCalls: new(unlimited), MaxCallSeconds: limit.Positive(s.Length().Seconds()) + 3600,
 	}
 	for _, i := range tenant.Phones {
 		phone := p.Phones[i]

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/provision/directory"
 )
 
@@ -61,7 +62,7 @@ func (p *Population) addAgent(tenant int, random *rand.Rand) int {
 
 func (p *Population) provisionQueues(file *directory.File) {
 	for _, q := range p.Queues {
-		entry := directory.Queue{Extension: q.Extension, RingSeconds: int(p.scenario.Ring[1]) + 30}
+		entry := directory.Queue{Extension: q.Extension, RingSeconds: limit.Positive(p.scenario.Ring[1]) + 30}
 		for _, agent := range q.Agents {
 			entry.Agents = append(entry.Agents, p.destination(agent))
 		}

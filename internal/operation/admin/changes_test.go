@@ -9,7 +9,7 @@ import (
 
 func TestASettingThatIsGivenAsItsDefaultIsSet(t *testing.T) {
 	h := newHarness(t)
-	for _, setting := range []string{`"allow":[]`, `"max_calls":0`, `"require_encryption":false`, `"caller_id":null`} {
+	for _, setting := range []string{`"allow":[]`, `"max_calls":null`, `"night":false`, `"require_encryption":false`, `"caller_id":null`} {
 		for request, body := range map[string]string{"PUT /v1/tenants/acme": `{` + setting + `}`, "POST /v1/changes": `{"file":{"tenants":[{"name":"acme",` + setting + `}]}}`} {
 			h.expect(h.client, "!", []exchange{
 				{"PUT /v1/tenants/acme", `{"allow":["+44"],"max_calls":2,"require_encryption":true,"caller_id":"+12025550100"}`, 200, ""},

@@ -119,7 +119,7 @@ func (s *selfAPI) self(ctx context.Context, in *selfInput) (api.Self, error) {
 		Build: version.String(), HighestLevel: level.Highest, OpenFiles: files.Cur, Secrets: secrets, Reseals: true,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
 		LeaseMS: s.lease().Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Troubles: s.troubles(),
-		Site: s.Node.Site, Rack: s.Node.Rack, MaxCalls: s.Node.MaxCalls,
+		Site: s.Node.Site, Rack: s.Node.Rack, MaxCalls: int(s.Node.MaxCalls),
 		Waiting: reasonOf(s.Waiting), LacksRecords: reasonOf(s.LacksRecords),
 	}, err
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/limit"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
@@ -75,7 +76,7 @@ func decodeStrictly(data []byte, into any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
-		return err
+		return limit.Explain(err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("there is more after the first JSON value")

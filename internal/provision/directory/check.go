@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"regexp"
 	"strings"
+
+	"stayline/internal/base/limit"
 )
 
 const maxNumberLength = 16 // A plus and E.164's 15 digits.
@@ -81,6 +83,13 @@ func (e *edit) within(at place, field string, value, most int) {
 	}
 }
 
+// positive takes 0 for a limit that was left out.
+func (e *edit) positive(at place, field string, value limit.Positive, most int) {
+	if value < 0 || int(value) > most {
+		e.fail(at, field, "%s must be between 1 and %d", field, most)
+	}
+}
+
 const (
 	maxRingSeconds  = 600
 	maxCallSeconds  = 7 * 24 * 3600
@@ -100,10 +109,10 @@ func (e *edit) checkTenant(at place, t Tenant) {
 	if cmp.Or(t.CountryCode, "1") == "1" && t.AreaCode != "" && len(t.AreaCode) != 3 {
 		e.fail(at, "area_code", "area_code must have three digits in North America")
 	}
-	e.within(at, "max_calls", t.MaxCalls, maxCount)
-	e.within(at, "max_call_s", t.MaxCallSeconds, maxCallSeconds)
-	e.within(at, "storage_mb", t.StorageMB, maxCount)
-	e.within(at, "message_days", t.MessageDays, maxMessageDays)
+	e.within(at, "max_calls", t.Lines(), maxCount)
+	e.positive(at, "max_call_s", t.MaxCallSeconds, maxCallSeconds)
+	e.positive(at, "storage_mb", t.StorageMB, maxCount)
+	e.positive(at, "message_days", t.MessageDays, maxMessageDays)
 	e.checkEmergencySettings(at, t)
 	e.checkRecordingSettings(at, t)
 	e.checkWebhooks(at, t)
@@ -138,7 +147,7 @@ func (e *edit) checkPhone(at place, tenant Tenant, p Phone) {
 	e.optional(at, "caller_id", p.CallerID, e164)
 	e.optional(at, "emergency_caller_id", p.EmergencyCallerID, e164)
 	e.optional(at, "location", p.Location, locationURI)
-	e.within(at, "ring_s", p.RingSeconds, maxRingSeconds)
+	e.positive(at, "ring_s", p.RingSeconds, maxRingSeconds)
 	e.checkRecording(at, p.Record)
 	for field, to := range p.destinations() {
 		e.needsDestination(at, field, tenant.Name, to)
@@ -157,8 +166,8 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 	e.optional(at, "number_format", t.NumberFormat, numberFormat)
 	e.optional(at, "country_code", t.CountryCode, digits)
 	e.within(at, "register_s", t.RegisterSeconds, maxCallSeconds)
-	e.within(at, "max_calls", t.MaxCalls, maxCount)
-	e.within(at, "reinvites_per_s", t.ReinvitesPerSecond, maxCount)
+	e.within(at, "max_calls", t.Lines(), maxCount)
+	e.positive(at, "reinvites_per_s", t.ReinvitesPerSecond, maxCount)
 	e.checkTrunkRole(at, t)
 	if t.Register && t.Username == "" {
 		e.fail(at, "register", "a trunk that registers needs a username")

@@ -131,7 +131,7 @@ func (g Group) listed(tenant string) any {
 }
 
 func (g Group) check(e *edit, at place) {
-	e.within(at, "ring_s", g.RingSeconds, maxRingSeconds)
+	e.positive(at, "ring_s", g.RingSeconds, maxRingSeconds)
 	e.checkHours(at, g.Hours)
 	for i, member := range bounded(e, at, "members", g.Members, 1, maxGroupMembers) {
 		if _, is := member.Mailbox(); is {

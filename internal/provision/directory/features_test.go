@@ -17,7 +17,7 @@ func inAcme(t Tenant) Change {
 
 func menuOffice(t *testing.T) *Snapshot {
 	s, _, err := Open(nil).With(inAcme(Tenant{
-		Domain: "acme.test", MaxCalls: 7,
+		Domain: "acme.test", MaxCalls: new(7),
 		Phones: []Phone{{Extension: "100", Password: "hush", Voicemail: &Voicemail{PIN: "4711"}}, {Extension: "101", Password: "hush"}},
 		Groups: []Group{{Extension: "200", Members: []Destination{"100"}, Voicemail: &Voicemail{PIN: "0815"}}},
 		Menus: []Menu{
@@ -95,7 +95,7 @@ func TestFeaturesAndTheirSoundsComeAndGo(t *testing.T) {
 	}))
 	nettest.Must(t, err)
 	tenant, _ := s.Tenant("acme")
-	if parking, _ := s.Parking("acme"); parking.Extension != "702" || tenant.MaxCalls != 7 || s.SoundLength("bye") != 0 || s.SoundLength("hello") == 0 {
+	if parking, _ := s.Parking("acme"); parking.Extension != "702" || tenant.Lines() != 7 || s.SoundLength("bye") != 0 || s.SoundLength("hello") == 0 {
 		t.Errorf("it has %+v", s.Export(true))
 	}
 	s, _, err = s.With(Change{Delete: []Ref{{Kind: KindTenant, Name: "acme"}}})

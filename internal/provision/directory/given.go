@@ -7,7 +7,7 @@ import (
 )
 
 // GivenFields are the fields that a document writes for a tenant, whatever their values. A Tenant alone cannot tell a
-// setting that is given as its default, such as `max_calls: 0`, from one that is left out.
+// setting that is given as its default, such as `night: false`, from one that is left out.
 type GivenFields map[string]unread
 
 // GivenFile is a File, read again for its tenants' fields.

@@ -17,6 +17,9 @@ func (c Change) Fits(l level.Level) error {
 	if err := l.Require(level.Two, "IPv6"); err != nil && c.File.firstIPv6() != "" {
 		return Problems{{Path: c.File.firstIPv6(), Message: err.Error()}}
 	}
+	if err := l.Require(level.Four, "max_calls: 0"); err != nil && c.File.firstWithoutLines() != "" { // An earlier build reads it as the default.
+		return Problems{{Path: c.File.firstWithoutLines(), Message: err.Error()}}
+	}
 	refusal, refused := errors.AsType[level.Refusal](level.Check(l, c))
 	if !refused {
 		return nil

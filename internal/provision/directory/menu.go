@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"stayline/internal/base/limit"
 )
 
 // Menu is an extension that answers, plays a greeting and takes a key. One without keys is an announcement.
@@ -14,7 +16,7 @@ type Menu struct {
 	Greeting  string `yaml:"greeting" json:"greeting,omitempty"` // A WAV file; once stored, the name of its audio.
 	// Keys says where each of 0 to 9, * and # leads.
 	Keys           map[string]Destination `yaml:"keys,omitempty" json:"keys,omitempty"`
-	TimeoutSeconds int                    `yaml:"timeout_s,omitempty" json:"timeout_s,omitempty"`
+	TimeoutSeconds limit.Positive         `yaml:"timeout_s,omitempty" json:"timeout_s,omitempty" minimum:"1"`
 	Retries        *int                   `yaml:"retries,omitempty" json:"retries,omitempty"`
 	// NoInput takes a caller who has used up the tries. Without it the call ends.
 	NoInput        Destination `yaml:"no_input,omitempty" json:"no_input,omitempty"`
@@ -81,7 +83,7 @@ func (m Menu) check(e *edit, at place) {
 	if m.Greeting == "" {
 		e.fail(at, "greeting", "greeting is missing; name a WAV file")
 	}
-	e.within(at, "timeout_s", m.TimeoutSeconds, maxMenuTimeout)
+	e.positive(at, "timeout_s", m.TimeoutSeconds, maxMenuTimeout)
 	e.within(at, "retries", m.Tries()-1, maxRetries)
 	e.checkHours(at, m.Hours)
 	if e.listed(at, "keys", len(m.Keys), 0, maxMenuKeys); e.hopeless() {

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"strings"
 	"time"
+
+	"stayline/internal/base/limit"
 )
 
 // File is the form that `stayline apply` takes and `stayline export` gives.
@@ -40,10 +42,10 @@ type Tenant struct {
 	AreaCode string `yaml:"area_code,omitempty" json:"area_code,omitempty"`
 	// Allow lifts the bar on international and premium numbers for these E.164 prefixes; "+" allows all.
 	Allow []string `yaml:"allow,omitempty" json:"allow,omitzero"`
-	// MaxCalls bounds the tenant's concurrent carrier calls in the whole cluster. 0 takes the default.
-	MaxCalls       int    `yaml:"max_calls,omitempty" json:"max_calls,omitempty"`
-	MaxCallSeconds int    `yaml:"max_call_s,omitempty" json:"max_call_s,omitempty"`
-	Music          string `yaml:"music,omitempty" json:"music,omitempty"` // A WAV file; once stored, the name of its audio.
+	// MaxCalls bounds the tenant's concurrent carrier calls in the whole cluster. 0 allows none.
+	MaxCalls       *int           `yaml:"max_calls,omitempty" json:"max_calls,omitempty"`
+	MaxCallSeconds limit.Positive `yaml:"max_call_s,omitempty" json:"max_call_s,omitempty" minimum:"1"`
+	Music          string         `yaml:"music,omitempty" json:"music,omitempty"` // A WAV file; once stored, the name of its audio.
 	// RequireEncryption lets all its phones use only TLS and SRTP.
 	RequireEncryption bool `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
 	// Location is a reference that goes with an emergency call whose phone gives none (RFC 6442).
@@ -57,15 +59,15 @@ type Tenant struct {
 	Prompts map[string]string `yaml:"prompts,omitempty" json:"prompts,omitempty" level:"2"`
 	// Night closes everything of the tenant that has Hours.
 	Night bool `yaml:"night,omitempty" json:"night,omitempty" level:"2"`
-	// StorageMB is the Quota. MessageDays is how long a message is kept; with 0, until it is deleted.
-	StorageMB   int       `yaml:"storage_mb,omitempty" json:"storage_mb,omitempty" level:"2"`
-	MessageDays int       `yaml:"message_days,omitempty" json:"message_days,omitempty" level:"2"`
-	Record      Recording `yaml:"record,omitempty" json:"record,omitempty" level:"2" doc:"always, on_demand or never."`
+	// StorageMB is the Quota. MessageDays is how long a message is kept; without it, until it is deleted.
+	StorageMB   limit.Positive `yaml:"storage_mb,omitempty" json:"storage_mb,omitempty" minimum:"1" level:"2"`
+	MessageDays limit.Positive `yaml:"message_days,omitempty" json:"message_days,omitempty" minimum:"1" level:"2"`
+	Record      Recording      `yaml:"record,omitempty" json:"record,omitempty" level:"2" doc:"always, on_demand or never."`
 	// AnnounceRecording tells both ends when a recording begins.
 	AnnounceRecording bool `yaml:"announce_recording,omitempty" json:"announce_recording,omitempty" level:"2"`
-	// RecordingMB is the RecordingQuota. RecordingDays is how long a recording is kept; with 0, until it is deleted.
-	RecordingMB   int `yaml:"recording_mb,omitempty" json:"recording_mb,omitempty" level:"2"`
-	RecordingDays int `yaml:"recording_days,omitempty" json:"recording_days,omitempty" level:"2"`
+	// RecordingMB is the RecordingQuota. RecordingDays is how long a recording is kept; without it, until it is deleted.
+	RecordingMB   limit.Positive `yaml:"recording_mb,omitempty" json:"recording_mb,omitempty" minimum:"1" level:"2"`
+	RecordingDays limit.Positive `yaml:"recording_days,omitempty" json:"recording_days,omitempty" minimum:"1" level:"2"`
 	// RecordingWebhook is told of each finished recording. Its secret is as the emergency webhook's.
 	RecordingWebhook       string `yaml:"recording_webhook,omitempty" json:"recording_webhook,omitempty" level:"2"`
 	RecordingWebhookSecret string `yaml:"recording_webhook_secret,omitempty" json:"recording_webhook_secret,omitempty" level:"2"`
@@ -97,9 +99,9 @@ type Phone struct {
 	Withhold          bool   `yaml:"withhold,omitempty" json:"withhold,omitempty"`
 	DoNotDisturb      bool   `yaml:"do_not_disturb,omitempty" json:"do_not_disturb,omitempty"`
 	// SRTP says that calls to the phone offer encrypted audio. Calls from it may always use it.
-	SRTP        bool     `yaml:"srtp,omitempty" json:"srtp,omitempty"`
-	RingSeconds int      `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
-	Forward     *Forward `yaml:"forward,omitempty" json:"forward,omitempty"`
+	SRTP        bool           `yaml:"srtp,omitempty" json:"srtp,omitempty"`
+	RingSeconds limit.Positive `yaml:"ring_s,omitempty" json:"ring_s,omitempty" minimum:"1"`
+	Forward     *Forward       `yaml:"forward,omitempty" json:"forward,omitempty"`
 	// RequireEncryption and Location are as in Tenant.
 	RequireEncryption bool   `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
 	Location          string `yaml:"location,omitempty" json:"location,omitempty"`
@@ -122,12 +124,12 @@ type Forward struct {
 
 // Group is an extension that rings several others.
 type Group struct {
-	Extension   string        `yaml:"extension" json:"extension"`
-	Members     []Destination `yaml:"members" json:"members"`
-	InOrder     bool          `yaml:"in_order,omitempty" json:"in_order,omitempty"`
-	RingSeconds int           `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
-	NoAnswer    Destination   `yaml:"no_answer,omitempty" json:"no_answer,omitempty"`
-	Hours       *Hours        `yaml:"hours,omitempty" json:"hours,omitempty"`
+	Extension   string         `yaml:"extension" json:"extension"`
+	Members     []Destination  `yaml:"members" json:"members"`
+	InOrder     bool           `yaml:"in_order,omitempty" json:"in_order,omitempty"`
+	RingSeconds limit.Positive `yaml:"ring_s,omitempty" json:"ring_s,omitempty" minimum:"1"`
+	NoAnswer    Destination    `yaml:"no_answer,omitempty" json:"no_answer,omitempty"`
+	Hours       *Hours         `yaml:"hours,omitempty" json:"hours,omitempty"`
 	// Voicemail takes the calls that no member answers, unless NoAnswer is set.
 	Voicemail *Voicemail `yaml:"voicemail,omitempty" json:"voicemail,omitempty" level:"2"`
 }
@@ -158,11 +160,11 @@ type Trunk struct {
 	// Address pins the trunk to a service address; the cluster chooses one if it is empty.
 	Address string `yaml:"address,omitempty" json:"address,omitempty"`
 	// NumberFormat is how the carrier writes numbers: "+e164" (if empty), "e164" or "national".
-	NumberFormat       string `yaml:"number_format,omitempty" json:"number_format,omitempty"`
-	CountryCode        string `yaml:"country_code,omitempty" json:"country_code,omitempty"`
-	SRTP               bool   `yaml:"srtp,omitempty" json:"srtp,omitempty"`
-	MaxCalls           int    `yaml:"max_calls,omitempty" json:"max_calls,omitempty"` // 0 takes the default.
-	ReinvitesPerSecond int    `yaml:"reinvites_per_s,omitempty" json:"reinvites_per_s,omitempty"`
+	NumberFormat       string         `yaml:"number_format,omitempty" json:"number_format,omitempty"`
+	CountryCode        string         `yaml:"country_code,omitempty" json:"country_code,omitempty"`
+	SRTP               bool           `yaml:"srtp,omitempty" json:"srtp,omitempty"`
+	MaxCalls           *int           `yaml:"max_calls,omitempty" json:"max_calls,omitempty"` // 0 allows none.
+	ReinvitesPerSecond limit.Positive `yaml:"reinvites_per_s,omitempty" json:"reinvites_per_s,omitempty" minimum:"1"`
 	// RequireEncryption refuses calls without SRTP. The transport must be TLS.
 	RequireEncryption bool `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
 	// Serves makes it a feature server, which may call as any of these tenants.

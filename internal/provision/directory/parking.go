@@ -5,14 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"stayline/internal/base/limit"
 )
 
 // Parking is where a tenant's calls wait to be taken by any phone.
 type Parking struct {
 	// Extension parks a call in the first free slot.
-	Extension     string   `yaml:"extension" json:"extension"`
-	Slots         []string `yaml:"slots" json:"slots"`
-	ReturnSeconds int      `yaml:"return_s,omitempty" json:"return_s,omitempty"`
+	Extension     string         `yaml:"extension" json:"extension"`
+	Slots         []string       `yaml:"slots" json:"slots"`
+	ReturnSeconds limit.Positive `yaml:"return_s,omitempty" json:"return_s,omitempty" minimum:"1"`
 }
 
 // TenantParking is a tenant's parking in a listing.
@@ -46,7 +48,7 @@ func (p Parking) listed(tenant string) any           { return TenantParking{tena
 func (Parking) destinations() map[string]Destination { return nil }
 
 func (p Parking) check(e *edit, at place) {
-	e.within(at, "return_s", p.ReturnSeconds, maxReturn)
+	e.positive(at, "return_s", p.ReturnSeconds, maxReturn)
 	e.listed(at, "slots", len(p.Slots), 1, maxSlots)
 	for i, slot := range p.Slots[:min(len(p.Slots), maxSlots)] {
 		if e.match(at, fmt.Sprint("slots.", i), slot, extension); slices.Contains(p.Slots[:i], slot) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"stayline/internal/base/limit"
 )
 
 // Queue is an extension that answers, and keeps its callers in order until an agent is free.
@@ -18,17 +20,17 @@ type Queue struct {
 	// Priority decides between queues that share an agent. The higher is served first.
 	Priority int `yaml:"priority,omitempty" json:"priority,omitempty"`
 	// PriorityNumbers puts a caller who has dialled one of them, or calls from one, ahead of the others.
-	PriorityNumbers []string `yaml:"priority_numbers,omitempty" json:"priority_numbers,omitempty"`
-	RingSeconds     int      `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
-	WrapSeconds     int      `yaml:"wrap_s,omitempty" json:"wrap_s,omitempty"`
+	PriorityNumbers []string       `yaml:"priority_numbers,omitempty" json:"priority_numbers,omitempty"`
+	RingSeconds     limit.Positive `yaml:"ring_s,omitempty" json:"ring_s,omitempty" minimum:"1"`
+	WrapSeconds     int            `yaml:"wrap_s,omitempty" json:"wrap_s,omitempty"`
 	// Music is given as a tenant's is, and takes its place.
 	Music string `yaml:"music,omitempty" json:"music,omitempty"`
 	// AnnounceSeconds is how often a caller is told its position; with 0, never.
 	AnnounceSeconds int `yaml:"announce_s,omitempty" json:"announce_s,omitempty"`
-	// MaxWaiting and MaxWaitSeconds send a caller to Overflow. Without one, the call then ends. 0 sets no limit.
-	MaxWaiting     int         `yaml:"max_waiting,omitempty" json:"max_waiting,omitempty"`
-	MaxWaitSeconds int         `yaml:"max_wait_s,omitempty" json:"max_wait_s,omitempty"`
-	Overflow       Destination `yaml:"overflow,omitempty" json:"overflow,omitempty"`
+	// MaxWaiting and MaxWaitSeconds send a caller to Overflow. Without one, the call then ends. Neither has a default.
+	MaxWaiting     limit.Positive `yaml:"max_waiting,omitempty" json:"max_waiting,omitempty" minimum:"1"`
+	MaxWaitSeconds limit.Positive `yaml:"max_wait_s,omitempty" json:"max_wait_s,omitempty" minimum:"1"`
+	Overflow       Destination    `yaml:"overflow,omitempty" json:"overflow,omitempty"`
 	// Callback lets a caller press 1, hang up, and be called when its turn comes.
 	Callback bool      `yaml:"callback,omitempty" json:"callback,omitempty"`
 	Hours    *Hours    `yaml:"hours,omitempty" json:"hours,omitempty"`
@@ -101,11 +103,11 @@ func (q Queue) check(e *edit, at place) {
 	e.optional(at, "name", q.Name, text)
 	e.optional(at, "strategy", string(q.Strategy), strategy)
 	e.within(at, "priority", q.Priority, maxPriority)
-	e.within(at, "ring_s", q.RingSeconds, maxRingSeconds)
+	e.positive(at, "ring_s", q.RingSeconds, maxRingSeconds)
 	e.within(at, "wrap_s", q.WrapSeconds, maxPauseSeconds)
 	e.within(at, "announce_s", q.AnnounceSeconds, maxPauseSeconds)
-	e.within(at, "max_waiting", q.MaxWaiting, maxCount)
-	e.within(at, "max_wait_s", q.MaxWaitSeconds, maxCallSeconds)
+	e.positive(at, "max_waiting", q.MaxWaiting, maxCount)
+	e.positive(at, "max_wait_s", q.MaxWaitSeconds, maxCallSeconds)
 	e.checkHours(at, q.Hours)
 	for i, number := range bounded(e, at, "priority_numbers", q.PriorityNumbers, 0, maxListLength) {
 		e.match(at, fmt.Sprint("priority_numbers.", i), number, e164)

@@ -47,7 +47,7 @@ func TestAQueueKeepsItsAgentsAndMusic(t *testing.T) {
 	nettest.Must(t, err)
 	s, _, err = s.With(inAcme(Tenant{Menus: []Menu{{Extension: "501", Greeting: "hello"}}}))
 	nettest.Must(t, err)
-	if tenant, _ := s.Tenant("acme"); tenant.MaxCalls != 7 || s.SoundLength("jazz") == 0 || !s.HasQueues("acme") || s.HasQueues("acm") {
+	if tenant, _ := s.Tenant("acme"); tenant.Lines() != 7 || s.SoundLength("jazz") == 0 || !s.HasQueues("acme") || s.HasQueues("acm") {
 		t.Errorf("it has %+v", s.Export(true))
 	}
 	if filled, _, err := Open(nil).With(Change{File: s.Export(true)}); err != nil || !reflect.DeepEqual(filled.Export(true), s.Export(true)) {

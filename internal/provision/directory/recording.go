@@ -41,6 +41,6 @@ func (e *edit) checkRecording(at place, r Recording) {
 
 func (e *edit) checkRecordingSettings(at place, t Tenant) {
 	e.checkRecording(at, t.Record)
-	e.within(at, "recording_mb", t.RecordingMB, maxRecordingMB)
-	e.within(at, "recording_days", t.RecordingDays, maxMessageDays)
+	e.positive(at, "recording_mb", t.RecordingMB, maxRecordingMB)
+	e.positive(at, "recording_days", t.RecordingDays, maxMessageDays)
 }

@@ -1,14 +1,18 @@
 package directory
 
-import "cmp"
+import (
+	"cmp"
+
+	"stayline/internal/base/limit"
+)
 
 // Room is a conference room.
 type Room struct {
 	Extension string `yaml:"extension" json:"extension"`
 	// PIN lets a caller in, and ModeratorPIN does so with the right to lock the room and to mute and remove others. Each stays if omitted.
-	PIN          string `yaml:"pin,omitempty" json:"pin,omitempty"`
-	ModeratorPIN string `yaml:"moderator_pin,omitempty" json:"moderator_pin,omitempty"`
-	MaxParties   int    `yaml:"max_parties,omitempty" json:"max_parties,omitempty"`
+	PIN          string         `yaml:"pin,omitempty" json:"pin,omitempty"`
+	ModeratorPIN string         `yaml:"moderator_pin,omitempty" json:"moderator_pin,omitempty"`
+	MaxParties   limit.Positive `yaml:"max_parties,omitempty" json:"max_parties,omitempty" minimum:"1"`
 	// JoinMuted mutes all but moderators as they come in.
 	JoinMuted bool `yaml:"join_muted,omitempty" json:"join_muted,omitempty"`
 }
@@ -23,7 +27,7 @@ type TenantRoom struct {
 const MaxParties = 200
 
 // Seats is how many parties the room takes.
-func (r Room) Seats() int { return cmp.Or(r.MaxParties, MaxParties) }
+func (r Room) Seats() int { return cmp.Or(int(r.MaxParties), MaxParties) }
 
 // Room implements Directory.
 func (s *Snapshot) Room(tenant, extension string) (Room, bool) {
@@ -41,7 +45,7 @@ func (r Room) withoutPINs() Room {
 	return r
 }
 
-func (r Room) check(e *edit, at place) { e.within(at, "max_parties", r.MaxParties, MaxParties) }
+func (r Room) check(e *edit, at place) { e.positive(at, "max_parties", r.MaxParties, MaxParties) }
 
 // roomPINs checks a room's PINs, and returns it with those that it keeps.
 func (e *edit) roomPINs(at place, tenant string, r Room) Room {

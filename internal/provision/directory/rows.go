@@ -3,6 +3,8 @@ package directory
 import (
 	"cmp"
 	"strings"
+
+	"stayline/internal/base/limit"
 )
 
 // tenantOf returns a row's tenant, which it creates if need be.
@@ -45,7 +47,7 @@ func (e *edit) phoneRow(at place, row PhoneRow) {
 
 func (p Phone) withSettingsOf(row PhoneRow) Phone {
 	p.Withhold, p.DoNotDisturb, p.SRTP = p.Withhold || row.Withhold, p.DoNotDisturb || row.DoNotDisturb, p.SRTP || row.SRTP
-	p.RingSeconds, p.Record = cmp.Or(row.RingSeconds, p.RingSeconds), cmp.Or(row.Record, p.Record)
+	p.RingSeconds, p.Record = cmp.Or(limit.Positive(row.RingSeconds), p.RingSeconds), cmp.Or(row.Record, p.Record)
 	if given := row.Forward; given != nil && *given != (Forward{}) {
 		old := cmp.Or(p.Forward, given)
 		p.Forward = &Forward{

@@ -5,6 +5,8 @@ import (
 	"net/mail"
 	"strings"
 	"time"
+
+	"stayline/internal/base/limit"
 )
 
 // Voicemail is the mailbox of a phone or a group.
@@ -12,9 +14,9 @@ type Voicemail struct {
 	// PIN opens the mailbox from any phone. It stays if omitted.
 	PIN string `yaml:"pin,omitempty" json:"pin,omitempty"`
 	// Email gets each message, with its sound attached.
-	Email       string `yaml:"email,omitempty" json:"email,omitempty"`
-	MaxMessages int    `yaml:"max_messages,omitempty" json:"max_messages,omitempty"`
-	MaxSeconds  int    `yaml:"max_s,omitempty" json:"max_s,omitempty"`
+	Email       string         `yaml:"email,omitempty" json:"email,omitempty"`
+	MaxMessages limit.Positive `yaml:"max_messages,omitempty" json:"max_messages,omitempty" minimum:"1"`
+	MaxSeconds  limit.Positive `yaml:"max_s,omitempty" json:"max_s,omitempty" minimum:"1"`
 }
 
 // OwnMailboxCode opens the calling phone's mailbox, and AnyMailboxCode asks which. Either may be a Destination.
@@ -40,7 +42,7 @@ var (
 )
 
 // Room is how many messages the mailbox holds.
-func (v Voicemail) Room() int { return cmp.Or(v.MaxMessages, defaultMessages) }
+func (v Voicemail) Room() int { return cmp.Or(int(v.MaxMessages), defaultMessages) }
 
 // Longest is the length at which a message is ended.
 func (v Voicemail) Longest() time.Duration {
@@ -91,8 +93,8 @@ func (e *edit) mailbox(at place, given, old *Voicemail) *Voicemail {
 	if box.Email != "" && !isMailAddress(box.Email) {
 		e.fail(at, "voicemail.email", "email %.80q must be one address, such as ann@acme.example", box.Email)
 	}
-	e.within(at, "voicemail.max_messages", box.MaxMessages, maxMessages)
-	e.within(at, "voicemail.max_s", box.MaxSeconds, maxMessageSeconds)
+	e.positive(at, "voicemail.max_messages", box.MaxMessages, maxMessages)
+	e.positive(at, "voicemail.max_s", box.MaxSeconds, maxMessageSeconds)
 	return &box
 }
 

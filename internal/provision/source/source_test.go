@@ -168,7 +168,7 @@ func FuzzFiles(f *testing.F) {
 }
 
 func TestASettingThatAFileGivesAsItsDefaultReachesTheCluster(t *testing.T) {
-	base, _, _ := directory.Open(nil).With(directory.Change{File: directory.File{Tenants: []directory.Tenant{{Name: "a", Domain: "a.example", Allow: []string{"+44"}, MaxCalls: 2}}}})
+	base, _, _ := directory.Open(nil).With(directory.Change{File: directory.File{Tenants: []directory.Tenant{{Name: "a", Domain: "a.example", Allow: []string{"+44"}, MaxCalls: new(2)}}}})
 	for setting, updated := range map[string]int{"allow: []": 1, "max_calls: 0": 1, "<<: {require_encryption: false}": 1, "caller_id: ": 1, "phones: []": 0} {
 		file, err := YAML(saved(t, "f.yaml", "tenants:\n  - name: a\n    "+setting+"\n"))
 		if err != nil {

@@ -40,12 +40,12 @@ func (m *Manager) nextTurn(name string, earliest time.Time) (turn time.Time, lim
 		}
 	}
 	servers, turn = max(servers, 1), earliest
-	if turns, share := m.turns[name], max(spec.ReinvitesPerSecond/servers, 1); len(turns) >= share {
+	if turns, share := m.turns[name], max(int(spec.ReinvitesPerSecond)/servers, 1); len(turns) >= share {
 		if free := turns[len(turns)-share].Add(paceSpan); free.After(turn) {
 			turn = free
 		}
 	}
-	if spec.ReinvitesPerSecond < servers {
+	if int(spec.ReinvitesPerSecond) < servers {
 		slot := paceSpan / time.Duration(spec.ReinvitesPerSecond)
 		round := slot * time.Duration(servers)
 		turn = turn.Add((slot*time.Duration(rank) + round - time.Duration(turn.UnixNano())%round) % round)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/limit"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -172,7 +173,7 @@ func TestCallsThroughATrunkWithAnyAddressLeaveFromTheirOwnServer(t *testing.T) {
 func TestTrunksAreSpreadAndShareTheirRate(t *testing.T) {
 	var trunks []directory.Trunk
 	for i := range 12 {
-		trunks = append(trunks, directory.Trunk{Name: fmt.Sprint("t", i), Host: "203.0.113.1", ReinvitesPerSecond: 10*i + 3})
+		trunks = append(trunks, directory.Trunk{Name: fmt.Sprint("t", i), Host: "203.0.113.1", ReinvitesPerSecond: limit.Positive(10*i + 3)})
 	}
 	w := newWorld(t, false, trunks...)
 	w.Advance(time.Second)
@@ -185,7 +186,7 @@ func TestTrunksAreSpreadAndShareTheirRate(t *testing.T) {
 				turns = append(turns, m.Pace(spec.Name, w.Now()))
 			}
 		}
-		rate := spec.ReinvitesPerSecond
+		rate := int(spec.ReinvitesPerSecond)
 		for i := range turns[rate:] {
 			if turns[i+rate].Sub(turns[i]) < time.Second {
 				t.Fatalf("more than %d turns in the second from %v", rate, turns[i])
@@ -307,7 +308,7 @@ func TestAnOldAccountIsFreedBeforeItsTrunkMoves(t *testing.T) {
 
 func TestARateBelowTheNumberOfServersIsKept(t *testing.T) {
 	for rate := 1; rate < servers; rate++ {
-		w := newWorld(t, false, directory.Trunk{Name: "main", Host: "203.0.113.1", ReinvitesPerSecond: rate})
+		w := newWorld(t, false, directory.Trunk{Name: "main", Host: "203.0.113.1", ReinvitesPerSecond: limit.Positive(rate)})
 		var turns []time.Time
 		for _, m := range w.managers {
 			w.Advance(130 * time.Millisecond)

@@ -75,8 +75,8 @@ func (e *expirer) tend(ctx context.Context, tenant notes.Tenant, due bool) error
 	e.checkQuota(ctx, tenant, settings)
 	return errors.Join(
 		e.relightClosed(ctx, tenant),
-		e.expire(ctx, tenant, func(t directory.Tenant) int { return t.MessageDays }, e.expiredMessages),
-		e.expire(ctx, tenant, func(t directory.Tenant) int { return t.RecordingDays }, e.expiredRecordings))
+		e.expire(ctx, tenant, func(t directory.Tenant) int { return int(t.MessageDays) }, e.expiredMessages),
+		e.expire(ctx, tenant, func(t directory.Tenant) int { return int(t.RecordingDays) }, e.expiredRecordings))
 }
 
 func (e *expirer) drop(ctx context.Context, tenant notes.Tenant) error {

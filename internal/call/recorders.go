@@ -130,9 +130,6 @@ func (c *call) converses(l *leg.Leg) bool {
 
 // settle follows everything else in a step that can change who talks. The settings are read only when that has changed.
 func (rs *recorders) settle(s *step) {
-	if s.View.Level < level.Two {
-		return
-	}
 	now := s.talkers()
 	if now != s.judged {
 		s.judged = now
@@ -219,7 +216,7 @@ func (rs *recorders) obey(s *step, tenant string, action order.Action) order.Ref
 func (rs *recorders) pressed(s *step, l *leg.Leg, on bool) bool {
 	obeys := func(action order.Action) bool { return rs.obey(s, l.Party.Tenant, action) == "" }
 	switch {
-	case s.View.Level < level.Two || !l.IsPhone() || l.State != leg.Up:
+	case !l.IsPhone() || l.State != leg.Up:
 		return false
 	case on:
 		return obeys(order.StartRecording) && (rs.inForce(s, l.Party.Tenant) != directory.RecordAlways || obeys(order.ResumeRecording))

@@ -6,7 +6,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/path"
@@ -256,9 +255,7 @@ func (s *step) addLeg(state leg.State, party routing.Party, way path.Path) *leg.
 	l := leg.New(s.Record.ID, s.Epoch, s.LastLeg, state, party, way, s.Now)
 	l.LocalTag += Proof(s.env.CallKey, s.Record.ID)
 	s.Legs = append(s.Legs, l)
-	if s.View.Level >= level.Three {
-		l.Place.TenantAfter = max(0, s.Directory.DeletedAt(party.Tenant).UnixMilli())
-	}
+	l.Place.TenantAfter = max(0, s.Directory.DeletedAt(party.Tenant).UnixMilli())
 	s.occupy(l, party.Tenant, party.Extension)
 	return l
 }

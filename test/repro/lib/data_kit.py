@@ -5,7 +5,7 @@ import subprocess
 
 from . import harness as h
 
-LAST = "fcf2955"
+LAST = "b9838188"
 
 
 def earlier(commit: str = LAST) -> str:

@@ -52,6 +52,14 @@ func (m *Machine) Probe(now clock.Boot, segments uint32, replaced bool) (due boo
 // Probing reports whether the peer has yet to answer a Probe.
 func (m *Machine) Probing() bool { return m.watch.probing }
 
+// Unanswered returns for how long a Probe has waited while the peer could have answered it; 0 if none waits.
+func (m *Machine) Unanswered(now clock.Boot, segments uint32) time.Duration {
+	if !m.watch.probing || segments != m.watch.segments {
+		return 0
+	}
+	return now.Sub(m.watch.owedSince)
+}
+
 // Signs are what a Check goes by, after Acknowledged.
 type Signs struct {
 	Segments uint32        // How many the kernel has received.

@@ -56,6 +56,12 @@ func (c *crowd) join(flow sip.Flow, digest uint64, work func()) bool {
 	return true
 }
 
+func (c *crowd) empty() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waiting) == 0
+}
+
 func (c *crowd) leave(source netip.Addr, digest uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -30,9 +30,9 @@ type stream struct {
 	reader  reader
 
 	// Under quota's lock:
-	place    *list.Element // Nil unless it counts.
-	rank     *list.List
-	calledAt time.Time
+	place               *list.Element // Nil unless it counts.
+	rank                *list.List
+	countedAt, calledAt time.Time
 
 	// mu is taken after the site's and the quota's locks.
 	mu     sync.Mutex

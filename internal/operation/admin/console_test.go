@@ -27,7 +27,7 @@ func browser(t *testing.T) context.Context {
 	if err != nil {
 		nettest.Lacks(t, "chromium is not installed")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(path), chromedp.WSURLReadTimeout(time.Minute), chromedp.IgnoreCertErrors, chromedp.DisableGPU,

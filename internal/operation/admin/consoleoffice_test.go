@@ -117,7 +117,7 @@ func (m manager) editsBesideSomebodyElse(token api.Token) {
 
 	m.visit(token, "office/acme/phones/edit/101", "Phone 101")
 	must(m.text(m.client, "PATCH", "/v1/tenants/acme/phones/101", `{"password":"theirs"}`))
-	m.fill("password", "mine")
+	m.fill("password", "my own secret")
 	m.save(fieldAt("password"), "somebody else saved")
 }
 

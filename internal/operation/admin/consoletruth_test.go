@@ -21,6 +21,9 @@ func TestThePageSavesWhatWasTypedOrPreviewedOrAsks(t *testing.T) {
 		"names": manager.typesNames, "an emptied forward": manager.emptiesAForward, "an old preview": manager.importsLate,
 		"a change just before the import": manager.importsJustAfterAChange, "a number that moves": manager.previewsAMove,
 		"hours": manager.typesHours, "back and a refused greeting": manager.leavesAMenu,
+		"keys before the list": manager.choosesBeforeTheListComes, "a late look-up": manager.savesBeforeALookUpEnds, "quick members": manager.typesMembersQuickly,
+		"a shared name": manager.typesASharedName, "a number's new tenant": manager.movesANumber, "a mailbox turned on twice": manager.turnsOnAMailboxSecond,
+		"a namesake after the preview": manager.importsAfterTheTenantHasGone,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, closeTab := chromedp.NewContext(chromium)
@@ -145,7 +148,8 @@ func TestThePageShowsWhatIsTrue(t *testing.T) {
 	chromium := browser(t)
 	for name, test := range map[string]func(stage){
 		"a wrong clock": clockIsTheClusters, "partial counts": countsArePartial, "drained servers": drainsAreAWarning, "a view without its slash": viewIsNoToken,
-		"a registrar that is unavailable": phoneRegistersAgain,
+		"a registrar that is unavailable": phoneRegistersAgain, "new messages": listsOfSoundRefresh, "many parties": liveCallsShowEveryParty,
+		"a phone in an outage": phoneSaysThatItIsCutOff,
 	} {
 		t.Run(name, func(t *testing.T) { test(newStage(chromium, t)) })
 	}

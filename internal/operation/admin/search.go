@@ -31,6 +31,7 @@ func (q search) inSummary(s cluster.CallSummary) bool {
 func (q search) inRecord(r *records.Record) bool {
 	return q.in(r.From, r.FromName, r.To) || q.inLabels(string(r.ID), r.SIPCallID, r.Tenant) ||
 		slices.ContainsFunc(r.Legs, func(leg records.Leg) bool { return q.in(leg.Party) || q.inLabels(leg.SIPCallID) }) ||
+		slices.ContainsFunc(r.Queues, func(v records.Visit) bool { return q.in(v.Queue, v.Agent) }) ||
 		slices.ContainsFunc(r.Transfers, func(t records.Transfer) bool { return q.in(t.By, t.To) }) ||
 		slices.ContainsFunc(r.Reached, func(at records.Reached) bool { return q.in(at.From, at.FromName, at.To) || q.inLabels(at.Tenant) })
 }

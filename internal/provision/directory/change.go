@@ -113,7 +113,7 @@ type Diff struct {
 	Items []Difference `json:"items"`
 	// Warnings are about what is allowed, but unlikely to be meant.
 	Warnings []string `json:"warnings,omitempty"`
-	// Basis is a hash of the names of all that differs, and of what they held before, secrets too.
+	// Basis is a hash of the names of all that differs, and of what they held before, secrets too, and of which tenants they belong to.
 	Basis []byte `json:"-" cbor:"-"`
 }
 
@@ -311,6 +311,9 @@ func (e *edit) diff(next *Snapshot) Diff {
 	for _, key := range slices.Compact(keys) {
 		item, old := Difference{Ref: refOf(key)}, e.base.table.Get(key)
 		fmt.Fprintf(basis, "%d %d %s%s", len(key), len(old), key, old)
+		if gone := e.base.DeletedAt(next.Owner(item.Ref)); !gone.IsZero() { // It tells a tenant from its namesakes.
+			fmt.Fprintf(basis, " after %d ", gone.UnixNano())
+		}
 		switch {
 		case e.writes[key] == nil && sounding[item.Ref] == nil:
 			item.Action = "delete"

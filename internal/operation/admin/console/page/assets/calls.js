@@ -88,7 +88,7 @@ function period(day, time) {
  * @param {Session} session
  */
 const liveRow = (call, listed, session) => [
-  idOf(call, session), call.tenant, call.from, element("span", "", call.to, element("bdi", "faint", call.parties ? ` → ${call.parties.join(", ")}` : "")),
+  idOf(call, session), call.tenant, call.from, element("span", "parties", call.to, element("bdi", "faint", call.parties ? ` → ${call.parties.join(", ")}` : "")),
   ...(listed ? [
     pill(call.stranded ? "stranded" : call.answered ? "answered" : "ringing"),
     call.stranded ? "unknown" : minutes(clusterNow() - Date.parse(call.started_at)), call.owner, String(call.epoch),

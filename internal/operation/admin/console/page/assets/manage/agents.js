@@ -27,6 +27,7 @@ export const agents = {
       task(label, () => request(apiPath("tenants", tenant, "agents", agent), {}, "PUT", { status: wanted }).then(list.reload))))];
     const list = pagedList({
       path: "agents",
+      everyS: 1,
       query: () => ({ tenant }),
       columns: [
         ["Agent", ({ agent }) => destination().show(agent, context)],
@@ -38,6 +39,6 @@ export const agents = {
       empty: () => "There are no agents yet. A phone becomes one when it is added to a queue.",
     });
     root.replaceChildren(...heading("Agents", "Only agents who are logged in are offered calls. A status holds for all of an agent’s queues."), list.node);
-    return list.reload;
+    return list.tick;
   },
 };

@@ -18,6 +18,7 @@ import { picker } from "./picker.js";
  * @property {(value: any, set: (value: any) => void, context: Context) => HTMLElement} edit It sets undefined for "nothing", and only when the user acts.
  * @property {"wide" | "toggle"} [layout]
  * @property {boolean} [secret]
+ * @property {boolean} [ofTenant] Its value names something of the tenant’s, and would name something else in another.
  */
 
 /** @type {(placeholder?: string, type?: string, parse?: (typed: string) => string) => Type} */
@@ -93,8 +94,9 @@ export const secret = (generate) => ({
   },
 });
 
-/** @type {(source: (context: Context) => import("./picker.js").Source) => Type} */
-export const picked = (source) => ({
+/** @type {(source: (context: Context) => import("./picker.js").Source, ofTenant?: boolean) => Type} */
+export const picked = (source, ofTenant = false) => ({
+  ofTenant,
   show(value, context) {
     const shown = element("bdi", "", value ?? "");
     if (value) source(context).label?.(value).then((label) => (shown.textContent = label));
@@ -118,7 +120,7 @@ export const oneOf = (path, key, placeholder, ofTenant = false) => picked(({ ten
     const { items } = ofTenant && !tenant() ? { items: [] } : await request(path, { q, limit: "20", tenant: ofTenant ? tenant() : "" });
     return items.map((item) => ({ value: item[key], label: key !== "name" && item.name ? `${item[key]} (${item.name})` : item[key] }));
   },
-}));
+}), ofTenant);
 
 /** @type {(item: Type, values: any[] | undefined, context: Context, most?: number) => Content} */
 export function joined(item, values = [], context, most = Infinity) {
@@ -131,6 +133,7 @@ export function joined(item, values = [], context, most = Infinity) {
  * @type {(item: Type, ordered?: boolean) => Type}
  */
 export const many = (item, ordered = false) => ({
+  ofTenant: item.ofTenant,
   show: (values, context) => joined(item, values, context),
   edit(given, set, context) {
     const list = element("ol", "chosen");

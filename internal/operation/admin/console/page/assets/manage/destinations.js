@@ -53,7 +53,7 @@ export const destination = (placeholder = "Name, extension or outside number", f
     const outside = /^\+?\d{7,}$/.test(number) && found[0]?.destination !== number ? [{ value: number, label: `Outside number ${number}` }] : [];
     return [...found.map((target) => ({ value: target.destination, label: labelOf(target), name: target.kind === "mailbox" ? `mailbox ${target.destination.split(":")[1]}` : target.name })), ...outside];
   },
-}));
+}), true);
 
 /**
  * Suggests the first free extension of a hundred.

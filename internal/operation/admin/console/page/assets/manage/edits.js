@@ -65,10 +65,12 @@ export function mergePatch(before, after) {
  */
 export function rebase(base, mine, theirs, sent) {
   const merged = structuredClone(theirs);
-  const theirPaths = differences(base, theirs);
+  // Where both have an object, as when both turn on a mailbox, only what is in it can differ.
+  const isValue = (/** @type {string} */ path) => !isObject(valueAt(mine, path)) || !isObject(valueAt(theirs, path));
+  const theirPaths = differences(base, theirs).filter(isValue);
   /** @type {Set<string>} */
   const conflicts = new Set();
-  for (const path of [...differences(base, mine), ...sent]) {
+  for (const path of [...differences(base, mine), ...sent].filter(isValue)) {
     const other = theirPaths.find((their) => within(path, their) || within(their, path));
     const outer = other && within(path, other) ? other : path;
     if (other && !same(valueAt(mine, outer), valueAt(theirs, outer))) conflicts.add(outer);

@@ -25,11 +25,26 @@ import { make, problem, sentence } from "./frame.js";
  * @property {{path: string, label: string, help?: string, fresh: () => Thing}} [option] An object that the thing may lack, and that holds the fields.
  * @property {(saved: Thing, writes: boolean) => Content} [extra] What follows the fields of a thing that exists.
  *
- * @typedef {{draft: Thing, saved?: Thing, secrets: string[], tenant: () => string, writes: boolean}} Editing
+ * @typedef {object} Editing
+ * @property {Thing} draft
+ * @property {Thing} [saved]
+ * @property {string[]} secrets
+ * @property {() => string} tenant
+ * @property {boolean} writes
+ * @property {Map<string, (empty: boolean) => void>} [ofTenant] By path, what draws a field again for another tenant.
  */
 
+/** @type {(editing: Editing, path: string, value: unknown) => void} */
+function edit({ draft, ofTenant }, path, value) {
+  const before = draft.tenant;
+  setAt(draft, path, value);
+  if (draft.tenant !== before) [...(ofTenant?.values() ?? [])].forEach((redraw) => redraw(Boolean(before)));
+}
+
 /** @type {(field: Field, editing: Editing, set?: (value: unknown) => void) => HTMLElement} */
-function drawField({ path, label, type, help, required, fixed }, { draft, saved, secrets, tenant, writes }, set = (/** @type {unknown} */ value) => setAt(draft, path, value)) {
+function drawField(field, editing, set = (/** @type {unknown} */ value) => edit(editing, field.path, value)) {
+  const { path, label, type, help, required, fixed } = field;
+  const { draft, saved, secrets, tenant, writes, ofTenant } = editing;
   const context = { tenant, required, stored: secrets.includes(path) };
   const box = element("div", "field");
   box.dataset.path = path;
@@ -37,7 +52,18 @@ function drawField({ path, label, type, help, required, fixed }, { draft, saved,
     box.append(element("span", "label", label), element("div", "", type.show(valueAt(draft, path), context) || element("span", "faint", "Not set")));
     return box;
   }
-  const control = type.edit(valueAt(draft, path), (value) => (clearProblems(box), set(value)), context);
+  let replaced = false;
+  const control = type.edit(valueAt(draft, path), (value) => replaced || !box.isConnected || (clearProblems(box), set(value)), context);
+  if (type.ofTenant) {
+    ofTenant?.set(path, (empty) => {
+      if (!box.isConnected) return;
+      replaced = true;
+      if (empty) set(undefined);
+      const [focused, fresh] = [box.contains(document.activeElement), drawField(field, editing)];
+      box.replaceWith(fresh);
+      if (focused) fresh.querySelector("input")?.focus();
+    });
+  }
   const caption = make("label", { className: "label", id: `label-${path}` }, label, required ? element("span", "faint", " (required)") : "");
   const input = type.layout ? control : (control.querySelector("input, select") ?? control);
   input.id = `field-${path}`;

@@ -42,7 +42,7 @@ class Form {
       this.saveButton.focus(); // A picker takes what was typed in it. Had it done so at the press, the button might have moved.
       const refusedFile = this.node.querySelector(".field:has(input[type=file] ~ .problem)")?.getAttribute("data-path");
       if (refusedFile) this.run(async () => void this.say(refusedFile, "The file that you chose was refused, so this stays as it was. Choose another, or save again."));
-      else this.run(() => settled.then(() => this.save()));
+      else this.run(() => settled().then(() => this.save()));
     };
   }
 
@@ -79,7 +79,7 @@ class Form {
     Object.assign(this, { stored, base, draft });
     const { kind, place } = this;
     const writes = !place.grant.read_only;
-    const editing = { draft, saved: stored?.thing, secrets: stored?.secrets ?? [], tenant: () => place.tenant || (draft[kind.tenantField ?? "tenant"] ?? ""), writes };
+    const editing = { draft, saved: stored?.thing, secrets: stored?.secrets ?? [], tenant: () => place.tenant || (draft[kind.tenantField ?? "tenant"] ?? ""), writes, ofTenant: new Map() };
     const remove = stored && kind.fresh ? action("Delete", () => this.run(() => this.remove()), { className: "danger" }) : "";
     const buttons = writes ? [this.saveButton, kind.only ? "" : link("Cancel", ...place.address), remove] : [kind.only ? "" : link("Back", ...place.address)];
     this.node.replaceChildren(...kind.parts.map((part) => drawPart(part, editing)), element("div", "buttons", this.outcome, element("div", "row", ...buttons)));

@@ -4,7 +4,7 @@ import { Refusal, send } from "../api.js";
 import { count, element } from "../dom.js";
 import { choice, oneOf, toggle } from "./controls.js";
 import { drawPart } from "./fields.js";
-import { attempt, explained, finish, heading, make, problem, sentence, task } from "./frame.js";
+import { attempt, explained, finish, heading, make, mayPass, problem, sentence, task } from "./frame.js";
 import { tableOf } from "./list.js";
 import { settled } from "./picker.js";
 
@@ -94,6 +94,7 @@ export const importing = {
         try {
           return done(await post(given, false, seen.preview));
         } catch (error) {
+          if (mayPass(error)) return outcome.replaceChildren(problem(`${explained(error)} The sheet may have been imported. A new preview shows what is left to do.`));
           if (!(error instanceof Refusal && error.status === 412)) throw error;
         }
         const now = await post(given, true);
@@ -105,7 +106,7 @@ export const importing = {
     const form = make("form", {}, ...parts.map((part) => drawPart(part, { draft, secrets: [], tenant: () => "", writes: true })), button);
     form.onsubmit = (event) => {
       event.preventDefault();
-      attempt(button, () => settled.then(check).catch(refused));
+      attempt(button, () => settled().then(check).catch(refused));
     };
     root.replaceChildren(...heading("Import", "An import adds and updates, and never deletes. It is applied whole or not at all."), form, outcome);
   },

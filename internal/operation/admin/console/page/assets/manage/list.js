@@ -41,21 +41,23 @@ export function tableOf(columns) {
 }
 
 /**
- * Shows one of the API's lists, a page at a time.
- * @param {{path: string, query: () => Record<string, string>, filters?: Filter[], columns: Column[], empty: () => string}} list
+ * Shows one of the API's lists, a page at a time. Its tick is to be called every second, and keeps the page fresh.
+ * @param {{path: string, query: () => Record<string, string>, filters?: Filter[], columns: Column[], empty: () => string, everyS?: number}} list
  */
-export function pagedList({ path, query, filters = [], columns, empty }) {
+export function pagedList({ path, query, filters = [], columns, empty, everyS = 3 }) {
   const { table, fill } = tableOf(columns);
   const state = element("div", "", element("p", "empty", "Loading…"));
-  let [cursors, next, latest, failed, typing] = [[""], "", 0, false, 0];
+  let [cursors, next, latest, typing] = [[""], "", 0, 0];
+  let dueInS = Infinity; // No refresh overtakes what the user has asked for, or repeats what was refused.
   const back = action("Previous", () => load(cursors.slice(0, -1)));
   const on = action("Next", () => load([...cursors, next]));
   const position = element("span", "faint");
   const pager = make("div", { className: "row pager", hidden: true }, back, position, on);
 
   /** @returns {Promise<void>} */
-  async function load(wanted = cursors) {
+  async function load(wanted = cursors, refreshing = false) {
     const turn = ++latest;
+    dueInS = Infinity;
     try {
       /** @type {import("../api.js").Page<Thing>} */
       let page = { items: [], next: wanted.at(-1) };
@@ -64,25 +66,26 @@ export function pagedList({ path, query, filters = [], columns, empty }) {
       while (page.items.length === 0 && page.next && turn === latest);
       if (turn !== latest) return;
       if (page.items.length === 0 && wanted.length > 1) return load(wanted.slice(0, -1));
-      [cursors, next, failed] = [wanted, page.next ?? "", false];
+      [cursors, next, dueInS] = [wanted, page.next ?? "", everyS];
       fill(page.items);
       state.replaceChildren(page.items.length > 0 ? "" : element("p", "empty", empty()));
       [back.disabled, on.disabled, position.textContent] = [cursors.length === 1, !next, `Page ${cursors.length}`];
       pager.hidden = back.disabled && on.disabled;
     } catch (error) {
       if (turn !== latest) return;
-      [cursors, failed] = [wanted, mayPass(error)];
-      fill([]);
+      [cursors, dueInS] = [wanted, mayPass(error) ? 1 : Infinity];
+      if (!refreshing) fill([]); // Otherwise a row may be playing.
       pager.hidden = true;
-      state.replaceChildren(problem(explained(error)));
+      state.replaceChildren(problem(explained(error) + (table.hidden ? "" : " The list may be out of date.")));
     }
   }
   for (const filter of filters) {
     filter.oninput = () => {
       clearTimeout(typing);
+      [latest, dueInS] = [latest + 1, Infinity];
       typing = setTimeout(() => load([""]), typingMS);
     };
   }
   load();
-  return { node: element("div", "", state, table, pager), reload: () => load(), retry: () => (failed ? load() : undefined) };
+  return { node: element("div", "", state, table, pager), reload: () => load(), tick: () => void (--dueInS <= 0 && load(cursors, true)) };
 }

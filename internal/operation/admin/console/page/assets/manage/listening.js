@@ -61,7 +61,7 @@ export const messages = {
       empty: () => (extension || folder.value ? "No message matches." : "There are no messages. Callers can leave one at any phone or ring group that has a mailbox."),
     });
     root.replaceChildren(...heading("Messages", "Voice messages are listed by mailbox, with the oldest first."), element("div", "filters", mailbox, folder), list.node);
-    return list.retry;
+    return list.tick;
   },
 };
 
@@ -91,6 +91,6 @@ export const recordings = {
     });
     root.replaceChildren(...heading("Recordings", "Recorded calls are listed from the date that you choose, with the oldest first."),
       element("div", "filters", search, element("label", "row", "From", since)), list.node);
-    return list.retry;
+    return list.tick;
   },
 };

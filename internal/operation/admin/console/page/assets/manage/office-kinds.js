@@ -74,7 +74,8 @@ const phones = {
       fields: [
         extension,
         { path: "name", label: "Name", type: text(), help: "Colleagues see it when this phone calls." },
-        { path: "password", label: "Password", type: secret(newPassword), help: "The device signs in with it. After a change, enter it on each device." },
+        { path: "password", label: "Password", type: secret(newPassword), help: "The device signs in with it. After a change, enter it on each device.",
+          check: (password) => (password && password.length < 8 ? "A password needs at least 8 characters, or strangers can guess it and call at your cost." : undefined) },
         { path: "do_not_disturb", label: "Do not disturb", type: toggle, help: "The phone does not ring, and counts as busy." },
       ],
       extra: devices,

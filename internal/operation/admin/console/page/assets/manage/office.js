@@ -25,7 +25,7 @@ function chooseTenant(root) {
     empty: () => (search.value ? "Nothing matches your search." : "There are no tenants yet. They are added under Setup."),
   });
   root.append(element("section", "manage", ...heading("Choose an office", "You see a tenant’s office as its own manager does."), element("div", "filters", search), list.node));
-  return list.retry;
+  return list.tick;
 }
 
 /**

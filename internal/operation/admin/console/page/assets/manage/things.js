@@ -43,7 +43,7 @@ function openList(kind, root, { address, tenant }, adds) {
   const add = adds ? [Object.assign(link(`Add ${kind.one}`, ...address, "new"), { className: "add" })] : [];
   root.classList.toggle("single", Boolean(kind.single));
   root.replaceChildren(...heading(kind.title, kind.about, ...add), element("div", "filters", search), list.node);
-  return list.retry;
+  return list.tick;
 }
 
 /** @type {(kind: Kind) => import("./frame.js").Screen} */

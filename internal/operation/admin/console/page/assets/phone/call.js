@@ -154,8 +154,11 @@ export class Call {
     }
     this.connection.addTrack(voice);
     this.#ended.signal.addEventListener("abort", () => voice.stop());
+    let reached = false;
     this.connection.onconnectionstatechange = () => {
-      if (this.connection.connectionState === "failed") this.hangUp("The browser cannot reach the cluster’s audio ports over UDP.");
+      reached ||= this.connection.connectionState === "connected";
+      if (this.connection.connectionState !== "failed") return;
+      this.hangUp(reached || !this.agent.connected ? "The call ended, because the connection to the cluster was lost." : "The browser cannot reach the cluster’s audio ports over UDP.");
     };
     return true;
   }

@@ -25,8 +25,9 @@ function show() {
   const party = call?.party;
   document.title = state === "ringing" ? `${party} is calling` : title;
   ring(state === "ringing");
+  const starting = agent.connected ? { idle: "Ready", calling: `Calling ${party}` } : { idle: "Not connected", calling: `Waiting for a connection, to call ${party}` };
   find("#state").textContent =
-    { idle: "Ready", calling: `Calling ${party}`, ringing: `${party} is calling`, connected: `Connected to ${party}`, holding: `${party} is on hold` }[state];
+    { ...starting, ringing: `${party} is calling`, connected: `Connected to ${party}`, holding: `${party} is on hold` }[state];
   for (const part of document.querySelectorAll("[data-in]")) part.toggleAttribute("hidden", !part.getAttribute("data-in")?.includes(state));
 }
 
@@ -104,6 +105,7 @@ function received(message) {
 function registrationChanged(state, detail) {
   const { extension, domain } = agent.account;
   if (state === "unreachable") {
+    show();
     const link = Object.assign(element("a", "", "open this page and accept it"), { href: `https://${detail}/`, target: "_blank" });
     return showProblem(`${detail} cannot be reached, and the phone keeps trying. If the browser does not trust its certificate, `, link, ".");
   }

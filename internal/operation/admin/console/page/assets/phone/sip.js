@@ -92,6 +92,10 @@ export class Agent {
     socket?.close();
   }
 
+  get connected() {
+    return this.#socket?.readyState === WebSocket.OPEN;
+  }
+
   #connect() {
     const server = this.account.servers[this.#attempts++ % this.account.servers.length];
     const socket = (this.#socket = new WebSocket(`wss://${server}/`, "sip"));
@@ -151,7 +155,7 @@ export class Agent {
 
   /** @param {string} text */
   #write(text) {
-    if (text && this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(text);
+    if (text && this.connected) this.#socket?.send(text);
   }
 
   /**
@@ -211,7 +215,7 @@ export class Agent {
       // The cluster answers a first INVITE on the next connection, and no other request.
       const lost = () => finish(new Message("SIP/2.0 503 Connection Lost\r\n\r\n"));
       if (dialog.remote.includes(";tag=")) {
-        if (this.#socket?.readyState !== WebSocket.OPEN) return lost();
+        if (!this.connected) return lost();
         this.#connection.addEventListener("lost", lost);
       }
       const timeout = setTimeout(() => finish(new Message("SIP/2.0 408 Request Timeout\r\n\r\n")), timeoutMS);

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/store"
 	"stayline/internal/store/memory"
 )
@@ -15,7 +16,9 @@ const roundTrip = 70 * time.Millisecond
 type distant struct{ store.Client }
 
 func (d distant) Do(ctx context.Context, txn store.Txn) (store.Result, error) {
-	time.Sleep(roundTrip)
+	if !clock.Pause(ctx, roundTrip) { // A sleeper that outlived the test would fail it.
+		return store.Result{}, ctx.Err()
+	}
 	return d.Client.Do(ctx, txn)
 }
 

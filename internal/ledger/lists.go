@@ -158,22 +158,35 @@ func (q *ListCalls) answer(s *State) (page CallPage) {
 	return page
 }
 
-// FindOldest asks when the oldest call without a record began.
+// AdmissionSlack covers a call that has begun but is not stored yet, and the differences between servers' clocks.
+const AdmissionSlack = time.Minute
+
+// FindOldest asks when the oldest call without a record began. That may be one which the ledger has yet to hear of, since a
+// server keeps its writes through an outage. Only its heartbeat or its fence shows that it has none.
 type FindOldest struct{}
 
 func (*FindOldest) code(*coder) {}
 
-// Oldest answers FindOldest. Since is zero if there is no such call.
+// Oldest answers FindOldest. Since is zero if there can be no such call.
 type Oldest struct{ Since time.Time }
 
 func (o *Oldest) code(c *coder) { c.instant(&o.Since) }
 
+func (o *Oldest) lower(to time.Time) {
+	if !to.IsZero() && (o.Since.IsZero() || to.Before(o.Since)) {
+		o.Since = to
+	}
+}
+
 func (*FindOldest) answer(s *State) (oldest Oldest) {
 	for _, slot := range s.calls.slots {
 		for _, call := range slot {
-			if !call.OpenSince.IsZero() && (oldest.Since.IsZero() || call.OpenSince.Before(oldest.Since)) {
-				oldest.Since = call.OpenSince
-			}
+			oldest.lower(call.OpenSince)
+		}
+	}
+	for _, w := range s.writers {
+		if !w.fenced && !w.lastAlive.IsZero() {
+			oldest.lower(w.lastAlive.Add(-AdmissionSlack))
 		}
 	}
 	return oldest

@@ -17,8 +17,6 @@ import (
 const (
 	askNextAfter = 300 * time.Millisecond
 	listPatience = 15 * time.Second
-	// admissionSlack covers a call that has begun but is not stored yet, and the differences between servers' clocks.
-	admissionSlack = time.Minute
 )
 
 // Reader implements records.Reader. A member answers only after it has collected everything up to the moment
@@ -80,7 +78,7 @@ func (r Reader) ListPacked(ctx context.Context, query records.Query) (records.Pa
 // CompleteUntil implements records.Reader. A call whose ends vanished is given the time of its last audio, which
 // can be any time after its start. So the oldest call without a record sets the bound.
 func (r Reader) CompleteUntil(ctx context.Context) (time.Time, error) {
-	until := clock.Now().Add(-admissionSlack)
+	until := clock.Now().Add(-ledger.AdmissionSlack)
 	oldest, err := ledger.Get(ctx, r.ledger, &ledger.FindOldest{})
 	if err != nil {
 		return time.Time{}, err

@@ -7,6 +7,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/call/liveness"
+	"stayline/internal/ledger"
 	"stayline/internal/server/health"
 	"stayline/internal/sip/txn"
 )
@@ -68,13 +69,16 @@ func precedesOutage(event call.Event) bool {
 	return false
 }
 
-// WaitingSince returns the arrival of the first message that tells of a hang-up and has not been saved, or zero.
+// WaitingSince returns the arrival of the first message that tells of a hang-up and has not been saved, or zero. A call whose
+// first write is long overdue counts too, since that may hold a record, of which an export must know.
 func (o *Owner) WaitingSince() (first time.Time) {
 	for _, c := range o.calls {
 		if !c.busy && len(c.queue) == 0 {
 			c.hangUpAt = time.Time{}
 		}
-		first = txn.Earliest(first, c.hangUpAt)
+		if first = txn.Earliest(first, c.hangUpAt); c.writing && o.Now().Sub(c.due) > ledger.AdmissionSlack/3 {
+			first = txn.Earliest(first, c.due)
+		}
 	}
 	return first
 }

@@ -16,6 +16,8 @@ const (
 	WakeEvery = 100 * time.Millisecond
 	// A loop that has not run for stallTime was frozen or starved, whatever became of the lease.
 	stallTime = time.Second
+	// An idle loop runs again within idleGap.
+	idleGap = WakeEvery + WakeEvery/10
 	// Outages that are no further apart than runOn count as one.
 	runOn = 2 * time.Second
 )
@@ -122,7 +124,9 @@ func (o *Outages) noteMissedTurn() {
 func (o *Outages) NoticeStall() {
 	o.noteMissedTurn()
 	since := o.awakeAt
-	if o.awakeAt = o.Now(); !since.IsZero() && o.awakeAt.Sub(since) > txn.T1 {
+	// A loop that stops again as soon as it has woken has yet to read what came in the first pause.
+	relapsed := since.Sub(o.pausedAt) < WakeEvery && o.Now().Sub(since) > idleGap
+	if o.awakeAt = o.Now(); !since.IsZero() && (o.awakeAt.Sub(since) > txn.T1 || relapsed) {
 		o.pausedAt = o.awakeAt
 	}
 	if !since.IsZero() && o.awakeAt.Sub(since) > stallTime && !o.Suspended() {
@@ -145,14 +149,14 @@ func (o *Outages) catchingUp() bool { return o.Now().Sub(o.backAt) < runOn }
 func (o *Outages) JustBack(others ...time.Time) bool {
 	o.NoticeStall()
 	since := cmp.Or(o.suspendedAt, o.Now()).Add(-txn.T2 - txn.T1)
-	return o.Now().Sub(o.pausedAt) < WakeEvery || o.backAt.After(since) || slices.ContainsFunc(others, since.Before)
+	return o.Now().Sub(o.pausedAt) <= idleGap || o.backAt.After(since) || slices.ContainsFunc(others, since.Before)
 }
 
 // Calm returns for how long before a time neither the server's own outages nor another, that ended at the given time, had kept ends from it.
 // It is zero only for a message that may have lain unread in one of its own, and so may not have arrived at that time.
 func (o *Outages) Calm(at, other time.Time) time.Duration {
 	own := txn.Latest(o.pausedAt, o.backAt)
-	if o.Suspended() || at.Sub(own) < WakeEvery {
+	if o.Suspended() || at.Sub(own) < WakeEvery || at.Sub(o.pausedAt) <= idleGap {
 		return 0
 	}
 	return max(1, at.Sub(txn.Latest(other, own)))

@@ -27,7 +27,7 @@ func (s *stage) answerAny(e *end, statuses map[string]int) {
 	}
 }
 
-// A controller stands for the methods that it accepts, and those that it refuses.
+// controllers have the status that each gives to a method.
 var controllers = []map[string]int{
 	{"OPTIONS": 200},
 	{"OPTIONS": 200, "BYE": 200},
@@ -47,7 +47,7 @@ func TestAVanishedEndIsNotBilledForWhatItsControllerAccepts(t *testing.T) {
 	for _, controller := range controllers {
 		for _, holds := range []bool{false, true} {
 			all = append(all, mishap{controller, holds, "", 0})
-			for _, hangUp := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second} {
+			for _, hangUp := range []time.Duration{400 * time.Millisecond, 8 * time.Second} {
 				all = append(all, mishap{controller, holds, Drain, hangUp}, mishap{controller, holds, Crash, hangUp})
 			}
 		}
@@ -60,7 +60,7 @@ func TestAVanishedEndIsNotBilledForWhatItsControllerAccepts(t *testing.T) {
 		owner := s.owner().node
 		caller.Drop(trace.HungUp)
 		if s.pause(15 * time.Second); m.fault != "" {
-			s.world.faults.strike(Fault{Kind: m.fault, For: time.Minute}, owner)
+			s.world.faults.strike(Fault{Kind: m.fault, For: 5 * time.Second}, owner)
 		}
 		s.pause(m.hangUp)
 		callee.HangUp(trace.HungUp)
@@ -74,6 +74,13 @@ func TestAnEndThatStaysBehindSuchAControllerIsBilledInFull(t *testing.T) {
 		s.answerAny(caller, controller)
 		s.hold(caller, callee, true)
 		s.pause(50 * time.Second)
+		answer := s.world.street.detain
+		s.world.street.detain = func(data []byte, deliver func()) bool {
+			if bytes.Contains(data, []byte("Require:")) {
+				s.world.fail("a request asks to be refused:\n%s", data)
+			}
+			return answer(data, deliver)
+		}
 		callee.HangUp(trace.HungUp)
 		s.expectBill(caller, callee, billingError)
 	})

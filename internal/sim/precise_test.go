@@ -2,6 +2,11 @@ package sim
 
 import "testing"
 
+func TestSeedsThatHadAWrongBillWithoutDoubt(t *testing.T) {
+	replaySeeds(t, Draw, map[string][]uint64{"a server froze again before it had read what came in a blackout": {6613773359}})
+	replaySeeds(t, DrawHarsh, map[string][]uint64{"an old copy of a callee's 200 passed for the answer to a repeated INVITE": {6613771671}})
+}
+
 func TestSeedsThatHadImpreciseBills(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{"two drains lose two copies of a callee's 200": {70196093}})
 	replaySeeds(t, DrawAnswered, map[string][]uint64{"small doubts at a call's start and end add up": {61010971}})

@@ -5,30 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 )
-
-// acceptAnyInfo puts a border controller before a party. It ignores OPTIONS, and accepts INFO whatever became of the dialog.
-func (s *stage) acceptAnyInfo(e *end) {
-	p := e.party
-	p.Quirks.IgnoresOptions = true
-	s.world.street.detain = func(data []byte, _ func()) bool {
-		if !bytes.HasPrefix(data, []byte("INFO ")) || !bytes.Contains(data, []byte(e.DialogID())) {
-			return false
-		}
-		info, err := ua.Parse(data, p.server, p)
-		if err == nil {
-			p.Send(ua.Response(info, 200, "", ""), p.server)
-		}
-		return err == nil
-	}
-}
 
 func TestAnInfoThatIsAcceptedForAVanishedEndAddsNothingToItsBill(t *testing.T) {
 	tell(t, func(s *stage) {
 		caller, callee := s.call(s.carrier, alice, s.alice)
-		s.acceptAnyInfo(caller)
+		s.carrier.Quirks.IgnoresOptions = true
+		s.answerAny(caller, map[string]int{"INFO": 200})
 		s.hold(caller, callee, true)
 		caller.Drop(trace.HungUp)
 		s.pause(20 * time.Second)
@@ -38,7 +22,8 @@ func TestAnInfoThatIsAcceptedForAVanishedEndAddsNothingToItsBill(t *testing.T) {
 }
 
 func TestASlowSilentEndGetsFewReinvitesAndPulsesOnceItIsQuickAgain(t *testing.T) {
-	tell(t, func(s *stage) {
+	tellEach(t, Plan{}, []string{"OPTIONS", "INFO"}, func(s *stage, pulse string) {
+		s.carrier.Quirks.IgnoresOptions = pulse == "INFO"
 		caller, callee := s.call(s.carrier, alice, s.alice)
 		s.hold(caller, callee, true)
 		s.pause(5 * time.Second)
@@ -47,7 +32,7 @@ func TestASlowSilentEndGetsFewReinvitesAndPulsesOnceItIsQuickAgain(t *testing.T)
 		s.world.street.detain = func(data []byte, deliver func()) bool {
 			first, _, _ := bytes.Cut(data, []byte(" "))
 			method := string(first)
-			if method != "INVITE" && method != "OPTIONS" || !bytes.Contains(data, []byte(caller.DialogID())) {
+			if method != "INVITE" && method != pulse || !bytes.Contains(data, []byte(caller.DialogID())) {
 				return false
 			}
 			if !seen[string(data)] {
@@ -64,8 +49,8 @@ func TestASlowSilentEndGetsFewReinvitesAndPulsesOnceItIsQuickAgain(t *testing.T)
 		slow = false
 		s.pause(30 * time.Second)
 		clear(sent)
-		if s.pause(7 * time.Second); sent["OPTIONS"] < 9 {
-			s.broken("it got %d pulses in 7 s", sent["OPTIONS"])
+		if s.pause(7 * time.Second); sent[pulse] < 9 {
+			s.broken("it got %d pulses in 7 s", sent[pulse])
 		}
 		caller.HangUp(trace.HungUp)
 		s.expectBill(caller, callee, billingError)

@@ -105,10 +105,6 @@ func (c *Call) request(s *server) {
 		reply(481)
 		return
 	}
-	if req.Method == sipgo.OPTIONS && req.To().Params.GetOr("tag", "") == c.tag+"x" { // The test of its stack names no dialog.
-		reply(481)
-		return
-	}
 	c.check(req)
 	switch req.Method {
 	case sipgo.INVITE:

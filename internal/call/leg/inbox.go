@@ -85,7 +85,9 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Life.Trying()
 	} else if !dialogFailed(res.StatusCode) {
 		s.Path.Found()
-		if fresh && showsEnd(res) {
+		if fresh && method == sipgo.INFO && res.IsSuccess() {
+			s.Life.Informed(res.CSeq().SeqNo)
+		} else if fresh && showsEnd(res) {
 			s.Life.Responded(res.CSeq().SeqNo)
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {

@@ -89,7 +89,6 @@ type Leg struct {
 	leastStep   uint32          // The least by which the end's CSeq has risen.
 	probeAt     time.Time       // When the end is next asked whether it is there.
 	spokeAt     time.Time       // When its last message came.
-	echoedInfo  bool            // The last probe that it accepted was an INFO, so its stack is tested with one.
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.
@@ -176,7 +175,7 @@ func (l *Leg) Claims(m sipgo.Message) bool {
 	if id := m.CallID().Value(); l.CallID != id {
 		callback := l.Replacement.Callback
 		return l.Out.replacing() && l.Out.Fresh.CallID == id || callback != "" && l.State == Up && callback == CallbackIn(m) ||
-			l.Queue.probedBy(m) || l.answersSizeProbe(m)
+			l.Queue.probedBy(m) || l.Queue.testedBy(m) || l.answersSizeProbe(m)
 	}
 	ours, theirs := Tags(m)
 	return l.LocalTag == ours || ours == "" && !l.Ours && l.RemoteTag == theirs

@@ -202,7 +202,7 @@ func (o *Outgoing) request(s Side) dialog.Request {
 		supported += ", 100rel"
 	}
 	fields := s.wire().introduction().With("Supported", supported) + s.Timer.RequestFields() + o.Fields + o.Credentials.Fields
-	if s.State == Clearing || o.AskOnly {
+	if s.State == Clearing && o.first() || o.AskOnly {
 		// An end that has the INVITE takes this for a copy, and repeats its response. Any other refuses it without
 		// ringing (RFC 3261 §8.2.2.3), and takes the original for a copy if that is still on its way.
 		fields = fields.With("Require", "x-cancelled")

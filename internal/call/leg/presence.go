@@ -44,21 +44,18 @@ func (s Presence) settleProbe() {
 	if s.probeAt = (time.Time{}); s.State != Up || s.Unconfirmed() || !s.mayProbe() {
 		return
 	}
+	if by, due := s.Life.TestsStack(); due {
+		s.Queue.test(by, s.Dialog)
+		return
+	}
 	switch due := s.Life.NextProbe(sparing); {
 	case due.After(s.Now):
 		s.probeAt = due
-	case s.Life.TestsStack():
-		strange := s.Dialog
-		strange.RemoteTag += "x"
-		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
-		s.Queue.head().Fork = &strange
 	case (s.Trunk == "" || !s.Trunks.Queued(s.Trunk, s.Now)) && s.Life.Probe(sparing) && !s.Reinvite.Wanted: // More turns would hold up a takeover's.
 		s.offers().want(0)
 		s.offers().settle()
-	case s.Life.PulsesByInfo():
-		s.Queue.ask(true)
 	default:
-		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+		s.Queue.ask(s.Life.ProbesBy())
 		if anchor := s.Audio.Anchor; s.Life.Touch() != liveness.InTouch && s.View.Reachable(anchor.Addr()) && !slices.Contains(s.Reports, anchor) {
 			s.Reports = append(s.Reports, anchor) // Its audio may spare it a re-INVITE.
 		}
@@ -71,10 +68,10 @@ func (s Presence) Spare() {
 	s.Timer.Doubt(s.Now)
 }
 
-// askGently sends a spared end an empty INFO where OPTIONS has settled nothing, and reports whether it did. Only the dialog
-// can accept that. Any other outcome is left to a re-INVITE after all.
+// askGently sends a spared end an empty INFO where OPTIONS has settled nothing, and reports whether it did. Any outcome
+// but a 200 is left to a re-INVITE after all.
 func (s Presence) askGently() bool {
-	gently := s.State == Up && s.Now.Before(s.sparedUntil) && !s.Reinvite.Wanted
+	gently := s.State == Up && s.Now.Before(s.sparedUntil) && !s.Reinvite.Wanted && !s.Life.EchoesAny(liveness.ByInfo)
 	if s.sparedUntil = (time.Time{}); gently {
 		s.Queue.Add(sipgo.INFO, txn.Content{})
 	}
@@ -95,15 +92,7 @@ func (s Presence) mayProbe() bool {
 
 // probed takes the final response to OPTIONS.
 func (s Presence) probed(res *sipgo.Response) {
-	echo := liveness.Declined
-	switch {
-	case res.IsSuccess():
-		echo = liveness.Accepted
-	case res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
-		echo = liveness.Unknown
-	case dialogFailed(res.StatusCode):
-		echo = liveness.Unreached
-	}
+	echo := echoOf(res)
 	s.NoteIf(s.Life.HoldsBye() && res.IsSuccess(), Witnessed) // Our BYE follows, after which an heir could not ask again.
 	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted, s.Arrived) && s.State != Clearing && !s.Reinvite.Wanted &&
 		(echo == liveness.Unknown || !s.askGently()) {
@@ -148,12 +137,27 @@ func (s Presence) Inquire() (settled bool) {
 	if next.AskAnchor {
 		s.Reports = append(s.Reports, s.Audio.Anchor)
 	}
-	if next.Settled || !s.Life.HoldsBye() && !next.TestStack {
+	switch {
+	case next.Settled || !s.Life.HoldsBye() && !next.TestStack:
 		s.Queue.drop(sipgo.OPTIONS)
-	} else if (next.AskEnd || next.TestStack) && len(s.Queue) == 0 {
-		s.Queue.ask(next.TestStack && s.echoedInfo)
+	case len(s.Queue) > 0:
+	case next.Reinvite:
+		s.reinviteOnce()
+	case next.By == liveness.ByBye: // A stack may accept a second BYE for a dialog that it is ending (RFC 5407 §3.2.1).
+		s.Queue.test(next.By, s.Dialog)
+	case next.AskEnd || next.TestStack:
+		s.Queue.ask(next.By)
 	}
 	return next.Settled
+}
+
+// reinviteOnce asks an end that is being cleared. Our BYE waits for no copy, and for no turn of its carrier's.
+func (s Presence) reinviteOnce() {
+	if s.In != nil || s.Out != nil || s.Trunk != "" && (s.Trunks.Queued(s.Trunk, s.Now) || s.Trunks.Pace(s.Trunk, s.Now).After(s.Now)) {
+		return
+	}
+	(&Outgoing{Offer: s.offers().reoffer(), paced: true}).open(s.Side)
+	s.Replacement.dropReinvite(s.Side)
 }
 
 func (s Presence) tickSession() {

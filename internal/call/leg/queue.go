@@ -8,6 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/txn"
@@ -23,7 +24,7 @@ type request struct {
 	txn.Client  `cbor:"1,keyasint"`
 	Content     txn.Content `cbor:"2,keyasint,omitzero"`
 	Credentials credentials `cbor:"3,keyasint,omitzero"`
-	// Fork is the early dialog that it belongs to, if the leg has since followed another.
+	// Fork is the early dialog that it belongs to, if the leg has since followed another, or the unknown one of a test.
 	Fork  *dialog.Dialog `cbor:"4,keyasint,omitempty"`
 	Digit *digit         `cbor:"5,keyasint,omitempty"`
 	// From is set for a digit.
@@ -36,26 +37,8 @@ type request struct {
 	heldUntil time.Time
 	// early says that it left before the ACK of the caller's 200, which it may therefore have overtaken.
 	early bool
-	// standsIn says that it is an empty INFO in place of OPTIONS. Its response shows no more than one to that.
+	// standsIn says that it is an empty INFO in place of OPTIONS.
 	standsIn bool
-}
-
-// role returns the method whose rules it follows.
-func (r *request) role() sipgo.RequestMethod {
-	if r.standsIn {
-		return sipgo.OPTIONS
-	}
-	return r.Method
-}
-
-// ask queues OPTIONS, or an empty INFO in its place.
-func (q *Queue) ask(byInfo bool) { *q = append(*q, question(byInfo)) }
-
-func question(byInfo bool) *request {
-	if byInfo {
-		return &request{Client: txn.Client{Method: sipgo.INFO}, standsIn: true}
-	}
-	return &request{Client: txn.Client{Method: sipgo.OPTIONS}}
 }
 
 // Add queues a request.
@@ -138,11 +121,11 @@ func (q *Queue) settle(s Side) {
 		r.Seq = s.Next()
 	}
 	r.early = s.In.first() && s.In.Accepted()
-	if r.Method == sipgo.INFO && !r.probes(s.Leg) && !r.standsIn {
+	if r.Method == sipgo.INFO && !r.probes(s.Leg) && r.role() != sipgo.OPTIONS {
 		r.Digit = &digit{Flow: s.Path.Flow, At: s.Now}
 		s.Note(Requested)
 	}
-	if r.Client = s.wire().beginAs(r.role(), r.Method, r.Seq); r.probes(s.Leg) {
+	if r.begin(s); r.probes(s.Leg) {
 		r.Next = s.Now.Add(txn.T1) // On any transport.
 	} else if r.Method == sipgo.OPTIONS && s.State == Ringing {
 		r.Expires = s.Presence().callerDue()
@@ -202,12 +185,11 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.NoteIf(s.State == Up && strings.Contains(string(r.Content.Fields), "Subscription-State: terminated"), Decided)
 	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
 		s.Call.End(routing.ServerLost, s.Now)
-	case r.probes(s.Leg) && r.Fork != nil:
-		s.Life.Tested(res.IsSuccess())
-	case r.role() == sipgo.OPTIONS:
-		if res.IsSuccess() {
-			s.echoedInfo = r.standsIn
+	case r.tests():
+		if s.Life.Tested(r.by(), echoOf(res)) && s.State == Up && !s.Reinvite.Wanted {
+			s.offers().want(0)
 		}
+	case r.role() == sipgo.OPTIONS:
 		s.Presence().probed(res)
 	case r.probes(s.Leg) && !res.IsSuccess():
 		s.Presence().insist()
@@ -227,7 +209,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 // askByInfo sends an empty INFO, and then the OPTIONS in flight anew. Our BYE waits for a phone that has answered nothing on a
 // guessed flow, and one that ignores OPTIONS would pass for one whose NAT admits nothing there.
 func (q *Queue) askByInfo() {
-	*q = slices.Replace(*q, 0, 1, question(true), question(false))
+	*q = slices.Replace(*q, 0, 1, question(liveness.ByInfo), question(liveness.ByOptions))
 }
 
 func (q *Queue) tick(s Side) {
@@ -237,6 +219,10 @@ func (q *Queue) tick(s Side) {
 	}
 	switch r.Tick(s.Now) {
 	case txn.Resend:
+		if r.probes(s.Leg) && r.tests() { // The next echo brings another.
+			q.pop()
+			return
+		}
 		if r.probes(s.Leg) && s.datagrams() && s.Life.RepeatsPulse(r.Seq) {
 			r.Next = s.Now.Add(txn.T1)
 		} else if r.probes(s.Leg) {
@@ -260,6 +246,7 @@ func (q *Queue) tick(s Side) {
 		s.Route().check()
 	case txn.TimedOut:
 		switch q.pop(); {
+		case r.tests():
 		case r.Method == sipgo.OPTIONS && s.State == Ringing && !s.Call.Status().Emergency:
 			s.Call.End(routing.ServerLost, s.Now) // Its callee is not kept ringing for as long as a phone may take to reconnect.
 		case r.Method == sipgo.OPTIONS && s.State != Clearing:

@@ -31,16 +31,12 @@ func (w wire) origin(flow sip.Flow) dialog.Origin {
 
 // begin starts the transaction of a request that is being sent now.
 func (w wire) begin(method sipgo.RequestMethod, seq uint32) txn.Client {
-	return w.beginAs(method, method, seq)
+	w.Life.Asked(seq, w.Now)
+	return w.start(method, seq)
 }
 
-// beginAs is begin for a request that may stand in for one of another method.
-func (w wire) beginAs(role, method sipgo.RequestMethod, seq uint32) txn.Client {
-	if role == sipgo.OPTIONS {
-		w.Life.AskedLightly(seq, w.Now)
-	} else {
-		w.Life.Asked(seq, w.Now)
-	}
+// start is begin for one whose response cannot prove that the end is there.
+func (w wire) start(method sipgo.RequestMethod, seq uint32) txn.Client {
 	client := txn.Start(w.Now, method, seq, w.Path.Flow.Transport)
 	client.Insist(w.Now, w.Path.Flow.Transport)
 	return client

@@ -86,9 +86,10 @@ func (e *Evidence) answerShown() time.Time {
 	return txn.Earliest(a.ackedAt, a.Shown.Add(longestHoldUp))
 }
 
-// CalleeAnswered notes the end's own 200.
-func (e *Evidence) CalleeAnswered(now time.Time) {
-	e.Answer, e.Seen = Answer{Given: now, Shown: now, undated: true}, now
+// CalleeAnswered notes the end's own 200. Its copies may be of any age, and so show nothing of when its INVITE was last repeated.
+func (w *Watch) CalleeAnswered(now time.Time) {
+	w.Answer, w.Seen = Answer{Given: now, Shown: now, undated: true}, now
+	w.probes.last.light, w.probes.previous.light, w.probes.unanswered = true, true, Request{}
 }
 
 // AnswerArrived takes the arrival of any copy of a callee's 200. The first may have waited through a fault, or at

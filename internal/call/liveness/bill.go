@@ -114,9 +114,7 @@ func (e *Evidence) mayHaveHeld(stop time.Time) bool {
 
 // Known returns the last time at which the end is known to have been in the call, leaving out the presumption that
 // still holds while it is in touch.
-func (e *Evidence) Known() time.Time { return txn.Latest(e.knownWithoutEcho(), e.echo()) }
-
-func (e *Evidence) knownWithoutEcho() time.Time { return txn.Latest(e.proved(), e.presumed()) }
+func (e *Evidence) Known() time.Time { return txn.Latest(e.proved(), e.presumed(), e.echo()) }
 
 // shown returns the time of the end's last packet or dated message.
 func (e *Evidence) shown() time.Time { return txn.Latest(e.Seen, e.hungUpAt()) }
@@ -143,14 +141,4 @@ func (e *Evidence) lostWithBye() loss {
 		return e.lost().or(e.lostBefore(a))
 	}
 	return e.lost()
-}
-
-// echo returns when the last OPTIONS was made whose 200 counts, or zero.
-func (e *Evidence) echo() time.Time {
-	// A stack may keep the dialog until its BYE is answered, which only a loss of touch can have held up.
-	a := e.bye.first()
-	if e.found(echoesAlways) || a != nil && e.Touch() != InTouch && !e.echoed.Before(txn.Latest(e.Back(), e.lost().at)) && !e.Rerouted && !e.dates(a) {
-		return time.Time{}
-	}
-	return e.echoed
 }

@@ -10,10 +10,12 @@ func TestEndThatAcceptsOurByeAfterAnOutageMayHaveLeftInThat(t *testing.T) {
 	for name, c := range map[string]struct {
 		back, until float64
 		bye         bool
+		stranger    Echo // What it makes of a BYE for a dialog that it never had.
 	}{
-		"its own BYE follows":        {25, 12, true},
-		"none follows":               {25, 25, false},
-		"its own would have run out": {55, 12, false},
+		"its own BYE follows":        {25, 12, true, Unknown},
+		"none follows":               {25, 25, false, Unknown},
+		"it accepts any BYE":         {25, 12, false, Accepted},
+		"its own would have run out": {55, 12, false, Unknown},
 	} {
 		s, ways := &story{Watch: new(NewWatch(start))}, Ways{End: true, Direct: true}
 		s.CalleeAnswered(start)
@@ -21,8 +23,9 @@ func TestEndThatAcceptsOurByeAfterAnOutageMayHaveLeftInThat(t *testing.T) {
 		s.outage(10, c.back)
 		s.audio(12, c.back)
 		s.clear(c.back)
-		s.AskedLightly(1, at(c.back))
+		s.AskedLightly(1, ByOptions, at(c.back))
 		s.Probed(1, Declined, false, wiretime.Arrival(at(c.back)))
+		s.Tested(ByBye, c.stranger)
 		s.Cleared()
 		if s.Inquire(at(c.back), ways); c.bye {
 			s.hungUp(Arrival{At: at(c.back + 3), Late: true})

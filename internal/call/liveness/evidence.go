@@ -13,7 +13,7 @@
 //     report of a stop while its audio flows.
 //
 // The first two are proof. The third is a presumption, which holds until the next lapse of that address.
-// A 200 to OPTIONS is less than proof, since some stacks give one for any dialog: see echo.go.
+// A 200 to OPTIONS, INFO or BYE is less than proof, since some stacks give one for any dialog: see stack.go.
 // The package has no clock and sends nothing: its user reports what happened, and asks what to do.
 package liveness
 
@@ -59,7 +59,6 @@ type Evidence struct {
 	DeafUntil time.Time `level:"3"`
 
 	// These rise. Each is when the last request was made that
-	echoed  time.Time // was OPTIONS and got a 200,
 	crossed time.Time // showed that signalling works both ways,
 	tried   time.Time // or got any response on the end's present connection.
 	// These rise too: when the end was last found unresponsive, and the last such finding that it has got over.
@@ -74,6 +73,7 @@ type Evidence struct {
 	rung        bool      // It has given this owner a provisional response.
 
 	findings finding
+	stack    stack
 	ringing  ringing
 	signal   lapses // Of its service address.
 	audio    audio
@@ -86,8 +86,8 @@ type finding uint8
 const (
 	// pauses says that the end has stayed in the call through a stop of its audio.
 	pauses finding = 1 << iota
-	// echoesAlways says that its stack has accepted OPTIONS for a dialog that was over.
-	echoesAlways
+	// seemsToPause is pauses, if only an echo says so that has yet to be tested.
+	seemsToPause
 	// saidBye says that it has sent a BYE of its own.
 	saidBye
 	// wordless says that it sent no BYE, though one would have come after any fault. So the lack of one shows nothing.
@@ -95,6 +95,11 @@ const (
 )
 
 func (e *Evidence) found(f finding) bool { return e.findings&f != 0 }
+
+// pauses reports whether a stop of the end's audio may be a pause.
+func (e *Evidence) pauses() bool {
+	return e.found(pauses) || e.found(seemsToPause) && !e.stack.acceptsAny()
+}
 
 // Touch says whether a BYE from the end would reach the call's owner at once.
 type Touch uint8
@@ -167,7 +172,7 @@ func (e *Evidence) stoppedBefore(at time.Time) bool {
 func (e *Evidence) lastStop() time.Time {
 	stop := e.audio.stoppedAt()
 	unseen := e.Seen.Sub(stop) < closeEnough // Each report dates the same packet a little differently.
-	if e.audio.expected && !e.found(pauses) && unseen && e.audio.heldAt.Before(stop) {
+	if e.audio.expected && !e.pauses() && unseen && e.audio.heldAt.Before(stop) {
 		return stop
 	}
 	return time.Time{}
@@ -185,7 +190,7 @@ func (e *Evidence) flowedUntil() (until, back time.Time) {
 // talking reports whether the end has sent audio without a pause for as long as its anchor could tell.
 func (e *Evidence) talking() bool {
 	until, _ := e.flowedUntil()
-	return e.audio.expected && !e.found(pauses) && (e.audio.flowing() || !until.IsZero())
+	return e.audio.expected && !e.pauses() && (e.audio.flowing() || !until.IsZero())
 }
 
 // Audible reports whether the end's audio has come within AudibleFor.

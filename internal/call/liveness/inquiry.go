@@ -45,8 +45,12 @@ const (
 // inquiry is the search for more evidence of an end that has left its call.
 type inquiry struct {
 	stage stage
-	// over says that the dialog is over at the end's side, so that OPTIONS can test its stack.
+	// over says that the dialog is over at the end's side, so that its stack can be tested.
 	over bool
+	// tested says by which methods it has been.
+	tested [methods]bool
+	// reinvited says that the end has been asked by re-INVITE.
+	reinvited bool
 	// spoke says that the end, or a proxy for it, has said anything since it left.
 	spoke bool
 	// parting is the last that it said of its dialog.
@@ -182,13 +186,13 @@ func (w *Watch) awaitsCrossingBye(now time.Time, ways Ways) bool {
 	switch stop := w.lastStop(); {
 	case !w.Vouched || w.found(saidBye):
 	case w.GoneBy.Sub(w.Known()) < txn.T1:
-		w.prove(w.GoneBy)
+		w.acceptBye()
 	case mayCome && q.waits(due, now):
 		return true
 	case !stop.IsZero() && (!mayCome || due.Sub(stop) >= txn.Timeout): // It has either muted or gone.
 		w.findings |= pauses
 	default:
-		w.prove(w.GoneBy)
+		w.acceptBye()
 	}
 	w.Vouched = false
 	return false
@@ -202,7 +206,7 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 		return false
 	}
 	// One that has accepted our BYE need send none. It has then shown as much as a silent end in touch can.
-	stayed := q.parting == accepted && w.Touch() == Interrupted && (!w.audio.expected || w.found(pauses))
+	stayed := q.parting == accepted && w.Touch() == Interrupted && (!w.audio.expected || w.pauses())
 	atStake, due := lost.at, txn.Latest(w.Back(), w.GoneBy).Add(twoCopies)
 	if stayed {
 		atStake, due = w.GoneBy, w.Back().Add(twoCopies)
@@ -212,7 +216,7 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 	case !testable && w.Silence != Unwatched || atStake.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
 	case q.waits(due, now), !testable:
 	case stayed:
-		w.prove(w.GoneBy)
+		w.acceptBye()
 	case w.Silence != Pulsed:
 		w.findings |= wordless
 	}
@@ -239,9 +243,9 @@ func (w *Watch) Cleared() {
 		return
 	}
 	if w.Touch() == InTouch && !w.Rerouted {
-		w.prove(w.GoneBy)
+		w.acceptBye()
 	} else {
-		w.Vouched = w.echo().Before(w.GoneBy)
+		w.Vouched = w.stack.last().Before(w.GoneBy)
 	}
 	q.part(accepted, gone)
 }
@@ -282,8 +286,12 @@ type Inquiry struct {
 	AskAnchor bool
 	// AskEnd says that some request should be in flight to the end.
 	AskEnd bool
-	// TestStack says that OPTIONS should be, although the dialog is over.
+	// Reinvite says that it should be sent a re-INVITE instead, once.
+	Reinvite bool
+	// TestStack says that one should be, although the dialog is over.
 	TestStack bool
+	// By is the method of either.
+	By Method
 	// Save says that our BYE follows a proof which an heir could not get again.
 	Save bool
 	// Settled says that nothing more can be learnt, so that the Bill is final.
@@ -301,7 +309,12 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways)
 	mayDate := drawing && w.undated() && !w.audio.lastAt.IsZero() // Many ends send RTCP as they hang up.
 	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved || mayDate)
-	next.TestStack = !drawing && w.wantsTest(now) // A stack may keep the dialog until its BYE is answered.
+	if !drawing { // A stack may keep the dialog until its BYE is answered.
+		next.By, next.TestStack = w.wantsTest(now)
+	}
+	if !next.TestStack {
+		next.By, _ = w.stack.trusted()
+	}
 	if txn.Due(q.due, now) || !wantsAnchor && !next.TestStack && !drawing && !awaitsBye && q.stage == gone {
 		w.conclude(now, ways)
 		return Inquiry{Settled: true}
@@ -322,6 +335,9 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	case q.stage == clearing:
 		q.endDue = cmp.Or(q.endDue, now.Add(byePatience))
 	}
+	if next.AskEnd && w.Touch() == InTouch && !w.Rerouted && w.onlyReinvitesTell() {
+		next.AskEnd, next.Reinvite, q.reinvited = false, !q.reinvited, true
+	}
 	return next
 }
 
@@ -330,7 +346,7 @@ func (w *Watch) review(now time.Time, ways Ways, proved bool) {
 	q, inTouch := w.inquiry, w.Touch() == InTouch
 	if q.stage == asking && inTouch && !w.Rerouted {
 		// Its answer to our BYE would be the only proof, which an heir could not get again.
-		unproved := w.Silence == Unwatched && !q.spoke && w.GoneBy.Sub(w.Known()) > txn.T1
+		unproved := (w.Silence == Unwatched || w.Silence == NotSilent && w.audio.quiet()) && !q.spoke && w.GoneBy.Sub(w.Known()) > txn.T1
 		if q.endDue = cmp.Or(q.endDue, now.Add(tryingTime)); !unproved || txn.Due(q.endDue, now) {
 			q.advance(clearing)
 		}

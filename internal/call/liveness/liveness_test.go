@@ -414,6 +414,7 @@ func TestSilentEndThatAcceptsOurByeAfterAFaultIsBilledUntilThatUnlessItsOwnFollo
 	for ownBye, want := range map[bool]float64{false: 22, true: 20} {
 		s, ways := &story{Watch: &Watch{}}, Ways{End: true, Direct: true}
 		s.CalleeAnswered(start)
+		s.Tested(ByBye, Unknown)
 		s.outage(20, 20.2)
 		s.Leave(at(22))
 		for range 2 { // The second tests its stack.

@@ -11,7 +11,7 @@ type News struct {
 	// Save says that a new owner would give a different bill without the change.
 	Save bool
 	// SaveNow says that the difference may be large: the end has shown that it has the answer, or had it much sooner,
-	// has outlived a long outage, has made up for a missed pulse, or has stopped its audio while its BYE might not get through.
+	// has outlived a long outage, has missed a pulse or made up for that, or has stopped its audio while its BYE might not get through.
 	SaveNow bool
 	// Returned says that the end is back in touch, or no longer Missing.
 	Returned bool
@@ -23,6 +23,7 @@ type summary struct {
 	lostAt, start time.Time // The start is zero until it is confirmed.
 	lastSign      time.Time // Roughly, and only of an end whose bill would rest on that.
 	findings      finding
+	verdicts      [methods]verdict
 	silence       Silence
 
 	missing, flowing, talking, disowned bool
@@ -33,8 +34,11 @@ func (e *Evidence) summary() summary {
 	if s.disowned, s.silence = !e.bye.disownedAt.IsZero(), e.Silence; e.Confirmed() {
 		s.start = e.Start()
 	}
+	for by, echoes := range e.stack {
+		s.verdicts[by] = echoes.Verdict
+	}
 	if e.Silence == Unwatched {
-		s.lastSign = txn.Latest(e.Seen, e.echoed).Truncate(txn.T1)
+		s.lastSign = txn.Latest(e.Seen, e.stack.last()).Truncate(txn.T1)
 	}
 	return s
 }
@@ -47,10 +51,10 @@ func (w *Watch) TakeNews() News {
 	found, sooner := was.missing && !is.missing, was.start.Sub(is.start)
 	return News{
 		Save: is.touch != was.touch || !is.lostAt.Equal(was.lostAt) || is.missing != was.missing || is.findings != was.findings ||
-			is.silence != was.silence || !is.lastSign.Equal(was.lastSign) ||
+			is.verdicts != was.verdicts || is.silence != was.silence || !is.lastSign.Equal(was.lastSign) ||
 			is.disowned != was.disowned || sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
 		SaveNow: found && w.Seen.After(w.Back()) || was.start.IsZero() != is.start.IsZero() || sooner > txn.T1 ||
-			stopped && is.touch != InTouch || was.silence == Unwatched && is.silence == Pulsed && (w.probes.last.seq != w.pulse.seq || w.pulse.repeated == w.pulse.seq),
+			stopped && is.touch != InTouch || was.silence == Pulsed && is.silence == Unwatched || was.silence == Unwatched && is.silence == Pulsed && (w.probes.last.seq != w.pulse.seq || w.pulse.repeated == w.pulse.seq),
 		Returned: found || is.touch == InTouch && was.touch != InTouch,
 	}
 }

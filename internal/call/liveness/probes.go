@@ -25,33 +25,34 @@ const (
 	probePatience = 3 * txn.T1
 	// byeCopies is how long after an outage the next copy of a BYE may take.
 	byeCopies = txn.T2 + txn.T1
-	// Some ends answer OPTIONS for any dialog, so now and then the probe is a re-INVITE.
+	// A proxy may answer OPTIONS for a dialog that its end has lost, so now and then the probe is a re-INVITE.
 	probesPerReinvite = 10
 )
 
 // probes are this owner's requests to the end. Each is a probe, whatever it is for.
 type probes struct {
 	// The answer to one may come after the next has been made.
-	last, previous     question
-	unanswered         Request // It is kept until it has had a response.
-	insisting          bool    // The next request is a probe that the end must answer.
-	deciding           bool    // Such a probe has been made, and the end has given no sign since.
-	overdueAt          time.Time
-	unsent             bool // That probe may be waiting for the store.
-	restUntil          time.Time
-	tested, acceptsAny bool // See TestsStack.
-	postponedAt        time.Time
-	spared             bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
-	openAt             time.Time     // When the last OPTIONS was made that showed the way to be open, and not that the end was there.
-	againAt            time.Time     // When to ask again, after such a 200 that came too soon.
-	heldBack           Outage        // From the last request whose response a connection held back, until that came.
-	waited             time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
+	last, previous question
+	unanswered     Request // It is kept until it has had a response.
+	insisting      bool    // The next request is a probe that the end must answer.
+	deciding       bool    // Such a probe has been made, and the end has given no sign since.
+	overdueAt      time.Time
+	unsent         bool // That probe may be waiting for the store.
+	restUntil      time.Time
+	tests          [ByBye]tests
+	postponedAt    time.Time
+	spared         bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
+	openAt         time.Time     // When the last OPTIONS was made that showed the way to be open, and not that the end was there.
+	againAt        time.Time     // When to ask again, after such a 200 that came too soon.
+	heldBack       Outage        // From the last request whose response a connection held back, until that came.
+	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
 
 type question struct {
 	seq      uint32
 	at       time.Time
-	light    bool // No response to it is proof.
+	light    bool   // No response to it is proof.
+	by       Method // Of a light one.
 	answered bool
 	replied  bool // It has had a response of any kind.
 }
@@ -63,8 +64,8 @@ type Request struct {
 }
 
 // AskedLightly is Asked for OPTIONS or an INFO in its place, which never decides that an end is gone: some ignore it.
-func (w *Watch) AskedLightly(seq uint32, now time.Time) {
-	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now, light: true}
+func (w *Watch) AskedLightly(seq uint32, by Method, now time.Time) {
+	w.probes.previous, w.probes.last = w.probes.last, question{seq: seq, at: now, light: true, by: by}
 	w.probes.againAt, w.probes.unanswered = time.Time{}, Request{}
 	if w.pulse.next {
 		if w.pulse.next, w.pulse.seq = false, seq; w.pulse.replies {
@@ -75,7 +76,7 @@ func (w *Watch) AskedLightly(seq uint32, now time.Time) {
 
 // Asked notes that a request with a new CSeq is being sent to the end.
 func (w *Watch) Asked(seq uint32, now time.Time) {
-	w.AskedLightly(seq, now)
+	w.AskedLightly(seq, ByOptions, now)
 	w.probes.last.light, w.probes.unanswered = false, Request{seq, now}
 	if w.probes.insisting && w.inquiry == nil {
 		w.probes.insisting, w.probes.deciding, w.probes.unsent, w.probes.overdueAt = false, true, true, now.Add(probePatience)
@@ -92,16 +93,18 @@ func (p *probes) sent(at time.Time) {
 
 // Responded takes a response that only the dialog can give. The end repeats it for each copy of our request, even
 // after it has hung up, so it shows only that the end was there when the request was made.
-func (w *Watch) Responded(seq uint32) {
+func (w *Watch) Responded(seq uint32) { w.responded(seq, w.showed) }
+
+func (w *Watch) responded(seq uint32, showed func(asked time.Time)) {
 	if asked := w.probes.unanswered; asked.Seq == seq && !asked.At.IsZero() {
 		if w.probes.unanswered = (Request{}); w.probes.last.seq != seq && !w.inquiry.gone() {
-			w.showed(asked.At)
+			showed(asked.At)
 		}
 	}
 	for _, q := range []*question{&w.probes.last, &w.probes.previous} {
 		if q.seq == seq && !q.light && !q.answered && !q.at.IsZero() && !w.inquiry.gone() {
 			q.answered = true
-			w.showed(q.at)
+			showed(q.at)
 		}
 	}
 }
@@ -125,7 +128,9 @@ func (w *Watch) Refused(now time.Time) {
 // just left one unanswered, the answer may not have reached the owner that was lost.
 func (w *Watch) LeaveAlone(now time.Time) {
 	if w.Silence == Pulsed && w.Touch() == InTouch { // Its pulses go on, and their answers were not stored.
-		raise(&w.echoed, w.pulse.until)
+		if by, found := w.stack.trusted(); found {
+			raise(&w.stack[by].At, w.pulse.until)
+		}
 		return
 	}
 	if w.probes.restUntil = now.Add(probePaused); w.Touch() == Unresponsive && now.Sub(w.lost().at) < longestHoldUp {
@@ -161,13 +166,13 @@ func (w *Watch) probeDue(sparing bool) time.Time {
 	switch untried := w.Touch() != InTouch && (asked.IsZero() || asked.Before(w.Back()) || w.probes.last.answered); {
 	case w.Missing() && !w.probes.againAt.IsZero():
 		return w.probes.againAt
-	case untried && (w.Missing() || w.Touch() == Unresponsive && w.Severed && w.audio.flowing() || !w.audio.flowing() && (w.audio.quiet() || !w.audio.expected)):
+	case untried && (w.Missing() || w.Touch() == Unresponsive && w.Severed && w.audio.flowing() || !w.audio.flowing() && w.audio.absent()):
 		return txn.Latest(w.Back(), w.Seen)
 	case untried && !w.audio.flowing():
 		return txn.Latest(w.Back(), w.Seen).Add(reportGrace)
 	case w.audio.expected && asked.Before(reportsBack): // No report says that its audio goes on.
 		return flowedUntil.Add(2 * media.StopNoticed)
-	case w.movedUnheard() && asked.Before(w.movedAt) && (w.audio.quiet() || !w.audio.expected):
+	case w.movedUnheard() && asked.Before(w.movedAt) && w.audio.absent():
 		// Only a message shows that its connection outlived the move, and has the new holder watch that for stalls.
 		return w.movedAt.Add(reportGrace)
 	case w.pulses(sparing):
@@ -184,9 +189,9 @@ func (w *Watch) probeWait(sparing bool) time.Duration {
 		return probeOften
 	case w.Rerouted:
 		return probePaused
-	case w.probes.waited > 0 || !w.audio.quiet():
+	case w.probes.waited > 0 || !w.audio.quiet() || w.stack.acceptsAny() && w.audio.silent():
 		return ProbeAfter
-	case w.found(pauses) && w.Touch() == InTouch: // Else its audio alone would date its BYE.
+	case w.pauses() && w.Touch() == InTouch: // Else its audio alone would date its BYE.
 		return probePaused
 	}
 	return media.StoppedAfter
@@ -200,7 +205,8 @@ func (w *Watch) Probe(sparing bool) (reinvite bool) {
 	} else {
 		p.waited += wait
 	}
-	if p.waited < probesPerReinvite*max(wait, probePaused) && (!p.acceptsAny || !w.Rerouted) {
+	pointless := w.stack.acceptsAny() && !w.pulse.next && (w.Rerouted || w.audio.silent())
+	if p.waited < probesPerReinvite*max(wait, probePaused) && !pointless {
 		return false
 	}
 	p.waited, p.insisting, w.pulse.next = 0, true, false

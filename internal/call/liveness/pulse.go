@@ -17,7 +17,7 @@ type pulse struct {
 	next     bool          // The next OPTIONS is one.
 	seq      uint32        // Of the last.
 	replies  bool          // It has replied to one.
-	failed   int           // How many it has refused, or ignored before it had replied to any.
+	failed   int           // How many it has refused or echoed in vain, or ignored before it had replied to any.
 	overdue  int           // How many in a row it has left unanswered for too long, after it had replied to one.
 	repeated uint32        // The last that was sent twice.
 }
@@ -34,8 +34,17 @@ func (p *pulse) fail() {
 	}
 }
 
-// PulsesByInfo reports whether the probe that is being sent is a pulse of that kind.
-func (w *Watch) PulsesByInfo() bool { return w.pulse.next && w.pulse.failed%2 == 1 }
+// method returns that of the present pulses.
+func (p *pulse) method() Method { return Method(p.failed % 2) }
+
+// ProbesBy returns the method of the probe that is being sent. Between pulses it is one whose echo counts, if there is any.
+func (w *Watch) ProbesBy() Method {
+	if w.pulse.next {
+		return w.pulse.method()
+	}
+	by, _ := w.stack.trusted()
+	return by
+}
 
 // miss takes a response to a pulse which says that the end is gone. A re-INVITE decides that, and an end that stays must not
 // get one for each pulse.
@@ -103,7 +112,7 @@ func (w *Watch) AllowPulses(allowed bool) {
 		w.Silence = NotSilent
 	case w.pulse.repeated == w.pulse.seq && !w.pulse.pending.Earliest().IsZero():
 		w.Silence = Unwatched
-	case allowed && w.pulse.replies && !w.probes.insisting && !w.probes.deciding:
+	case allowed && w.pulse.replies && w.stack[w.pulse.method()].Verdict == discerning && !w.probes.insisting && !w.probes.deciding:
 		w.Silence = Pulsed
 	case allowed && (w.audio.expected || w.Silence == Pulsed) && w.pulse.failed < pulseTries && !w.probes.insisting && !w.probes.deciding:
 		// It has muted or has a new owner, and its first pulse is on the way.
@@ -117,6 +126,9 @@ func (w *Watch) pulses(sparing bool) bool {
 	p := &w.pulse
 	return p.allowed && (p.seq == 0 || p.replies) && w.audio.silent() && !sparing && !w.Rerouted && w.Touch() == InTouch
 }
+
+// absent reports whether the end holds, or its audio has stopped.
+func (a *audio) absent() bool { return !a.expected || a.quiet() }
 
 // silent reports whether the end holds or is muted. A pause in speech is too common to count.
 func (a *audio) silent() bool {

@@ -100,8 +100,9 @@ func TestCalleeMayHaveAnsweredAtAnyTimeSinceItLastRangIfAFaultCameBetween(t *tes
 func TestEchoFromBeforeTheLossOfTouchCounts(t *testing.T) {
 	s := heldThroughOutage(21)
 	s.answers(22)
-	s.AskedLightly(9, at(40))
+	s.AskedLightly(9, ByOptions, at(40))
 	s.Probed(9, Accepted, false, wiretime.Arrival(at(40)))
+	s.Tested(ByOptions, Unknown)
 	s.Disconnect(at(41))
 	s.Leave(at(42))
 	if s.hungUp(Arrival{At: at(42), Stream: true, InOrder: true}); s.Bill().End.At.Before(at(40)) {

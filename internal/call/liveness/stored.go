@@ -30,6 +30,11 @@ type Stored struct {
 
 	Silence Silence `cbor:"106,keyasint,omitempty" level:"3"`
 
+	// Options is the verdict on the echoes of which Echoed is the last.
+	Options verdict `cbor:"200,keyasint,omitempty" level:"4"`
+	Info    echoes  `cbor:"201,keyasint,omitzero" level:"4"`
+	Bye     echoes  `cbor:"202,keyasint,omitzero" level:"4"`
+
 	Flowing     bool      `cbor:"7,keyasint,omitempty"`
 	FlowedUntil time.Time `cbor:"8,keyasint,omitzero"`
 	StoppedAt   time.Time `cbor:"12,keyasint,omitzero"`
@@ -75,10 +80,12 @@ func (w *Watch) store() *Stored {
 	lost := w.lostWithBye()
 	flowedUntil, _ := w.flowedUntil()
 	s := &Stored{
-		Seen: w.shown(), Echoed: w.echo(), Crossed: w.crossed, Answer: w.Answer,
+		Seen: w.shown(), Crossed: w.crossed, Answer: w.Answer,
+		Echoed: w.echoTo(ByOptions), Options: w.stack[ByOptions].Verdict,
+		Info: echoes{w.echoTo(ByInfo), w.stack[ByInfo].Verdict}, Bye: echoes{w.echoTo(ByBye), w.stack[ByBye].Verdict},
 		Touch: w.Touch(), LostAt: lost.at, Presumed: lost.presumed && !w.found(wordless), Back: w.Back(), Missing: w.Missing(),
 		Rerouted: w.Rerouted, Severed: w.Severed, Vouched: w.Vouched, Silence: w.Silence,
-		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.found(pauses),
+		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.pauses(),
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
 	if s.Answer.Shown = w.answerShown(); !w.Answered() {
@@ -108,10 +115,11 @@ func (w *Watch) store() *Stored {
 // Watch returns what a new owner begins with.
 func (s *Stored) Watch() Watch {
 	w := Watch{
-		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, RangAt: s.RangAt, Reinvited: s.Reinvited, echoed: s.Echoed, crossed: s.Crossed},
+		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, RangAt: s.RangAt, Reinvited: s.Reinvited, crossed: s.Crossed},
 		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
 	}
 	w.CancelledAt, w.Vouched, w.Silence = s.CancelledAt, s.Vouched, s.Silence
+	w.stack = stack{ByOptions: {s.Echoed, s.Options}, ByInfo: s.Info, ByBye: s.Bye}
 	s.restoreSignal(&w.Evidence)
 	s.restoreAudio(&w.Evidence)
 	if q := s.Inquiry; q != nil {

@@ -44,13 +44,16 @@ func (w *Watch) showed(at time.Time) {
 }
 
 // cross takes a sign, from the given time, that the way works from an end which is taken to be there.
-func (w *Watch) cross(at time.Time) {
+func (w *Watch) cross(at time.Time) { w.crossAs(at, pauses) }
+
+// crossAs is cross with what follows if the end's audio had stopped by then.
+func (w *Watch) crossAs(at time.Time, stopped finding) {
 	if raise(&w.crossed, at); at.Before(w.Back()) {
 		return
 	}
 	w.recovered, w.Severed = w.ignored, false
 	if w.audio.quiet() && at.After(w.audio.stoppedAt()) {
-		w.findings |= pauses
+		w.findings |= stopped
 	}
 	w.probes.insisting, w.probes.deciding, w.probes.overdueAt = false, false, time.Time{}
 }
@@ -116,7 +119,7 @@ func (w *Watch) MoveConnection(at time.Time) {
 }
 
 func (w *Watch) movedUnheard() bool {
-	return w.movedAt.After(txn.Latest(w.Answer.Shown, w.crossed, w.echoed, w.requestedAt))
+	return w.movedAt.After(txn.Latest(w.Answer.Shown, w.crossed, w.stack.last(), w.requestedAt))
 }
 
 // Disconnect notes that a message found no connection to the end. Unless a move explains that, nothing says when it was lost.

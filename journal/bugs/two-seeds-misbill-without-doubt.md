@@ -1,0 +1,10 @@
+# Two of 16,800 fresh seeds had a wrong bill with no doubt
+
+**Fixed.**
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 6613773359, a callee's leg 1.9 s short | A server woke from a blackout, and froze for 176 ms before it had read its sockets. That was too short to count as a pause, so a 180 of 2 s before passed for fresh, and bounded the answer. | A loop that misses a turn as soon as it has woken is still in its first pause. |
+| Harsh 6613771671, a callee's leg 7.8 s long | The owner repeated its INVITE after an outage. An old copy of the 200, which had waited in the connection, passed for the answer to that, and so for proof that the callee was still there. | Once a callee has answered, no response to its first INVITE proves anything. |
+
+**Test.** `TestSeedsThatHadAWrongBillWithoutDoubt`.

@@ -10,22 +10,18 @@ import (
 func TestOfficeSeeds(t *testing.T) { playSeeds(t, DrawOffice, (*seedCount+4)/5) }
 
 func TestLampOfACallThatRangOnALostServerFollowsThatCall(t *testing.T) {
-	for unfinished, want := range map[bool]string{true: "terminated", false: "early"} {
-		tellIn(t, Plan{Office: true, Unfinished: unfinished}, func(s *stage) {
-			lamp := s.watch(s.carol.newConsole(), "dialog", alice)
-			caller := s.dial(s.carrier, alice)
-			callee := s.mustRing(caller, s.alice)
-			s.shows(lamp, "early", always)
-			s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
-			if s.pause(lease.Cautious + 500*time.Millisecond); lamp.shown != want {
-				s.broken("the lamp shows %q", lamp.shown)
-			}
-			if !unfinished {
-				callee.Answer()
-				s.shows(lamp, "confirmed", always)
-			}
-		})
-	}
+	tellIn(t, Plan{Office: true}, func(s *stage) {
+		lamp := s.watch(s.carol.newConsole(), "dialog", alice)
+		caller := s.dial(s.carrier, alice)
+		callee := s.mustRing(caller, s.alice)
+		s.shows(lamp, "early", always)
+		s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		if s.pause(lease.Cautious + 500*time.Millisecond); lamp.shown != "early" {
+			s.broken("the lamp shows %q", lamp.shown)
+		}
+		callee.Answer()
+		s.shows(lamp, "confirmed", always)
+	})
 }
 
 func TestRecordGivesTheSilenceThatItsEndsHad(t *testing.T) {

@@ -35,9 +35,9 @@ func (s *stage) ringingAt(p *party) int {
 func TestCalleeWhoseInviteCameAfterItsCancelDoesNotRingOn(t *testing.T) {
 	for _, after := range []time.Duration{0, 20 * time.Millisecond, time.Second} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
-			tellIn(t, Plan{Unfinished: true}, func(s *stage) { // At level 2 it would ring on.
+			tell(t, func(s *stage) {
 				w := s.world
-				s.dial(s.alice, bob)
+				caller := s.dial(s.alice, bob)
 				deliver, refused := s.detainInvite(s.bob), false
 				w.street.detain = func(data []byte, _ func()) bool {
 					if !refused && bytes.HasPrefix(data, []byte("SIP/2.0 481")) {
@@ -51,6 +51,7 @@ func TestCalleeWhoseInviteCameAfterItsCancelDoesNotRingOn(t *testing.T) {
 					return false
 				}
 				w.faults.strike(Fault{Kind: Crash}, s.ownerNode())
+				caller.Cancel() // The heir would let the call ring on.
 				if s.pause(2 * time.Second); !refused || s.ringingAt(s.bob) > 0 {
 					s.broken("the CANCEL was refused: %v; %d calls ring", refused, s.ringingAt(s.bob))
 				}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -23,7 +22,7 @@ func TestPhonesDoNotWaitForAFencedBackupAndNoHeirGetsItsMarks(t *testing.T) {
 			w.fence(replicas[2].id.Backup)
 			w.wantConfirmed(w.put(1, "fresh"))
 			w.crash(1)
-			w.store.apply(store.Txn{Then: []store.Op{{Key: w.address.Key(), Value: codec.Encode(w.address)}}}) // Fails its write, as a fence does.
+			w.store.apply(store.Txn{Then: Depart(w.address)}) // Fails its write, as a fence does.
 			w.store.writable.Unlock()
 			var want []string
 			for i, fate := range []int{fates / 3, fates % 3} {

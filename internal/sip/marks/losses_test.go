@@ -130,7 +130,7 @@ func TestNoHeirGetsAnOlderMarkThanTheLastOneDid(t *testing.T) {
 			ahead.mu.Unlock()
 		}
 		w.crash(1)
-		w.store.apply(store.Txn{Then: []store.Op{{Key: w.address.Key(), Value: codec.Encode(w.address)}}}) // Fails its write, as a fence does.
+		w.store.apply(store.Txn{Then: Depart(w.address)}) // Fails its write, as a fence does.
 		w.store.writable.Unlock()
 
 		if !reachesBoth {
@@ -154,7 +154,7 @@ func TestNoHeirGetsAnOlderMarkThanTheLastOneDid(t *testing.T) {
 	}
 }
 
-func TestAFencedBackupIsWaitedForUntilNoHeirCanAskIt(t *testing.T) {
+func TestAFencedBackupThatInheritsTheAddressGivesNoStaleMark(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, patience)
 	w.put(1, "stale")
@@ -164,7 +164,6 @@ func TestAFencedBackupIsWaitedForUntilNoHeirCanAskIt(t *testing.T) {
 	frozen.seal()
 	confirmed := w.put(1, "fresh")
 	w.fence(frozen.id.Backup)
-	w.wantUnconfirmed(confirmed)
 	w.store.writable.Unlock()
 	w.wantConfirmed(confirmed)
 	w.crash(1, other.id.Backup)

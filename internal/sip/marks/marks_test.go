@@ -126,7 +126,7 @@ func (w *world) change(inc ident.Incarnation, edit func(*cluster.Server)) {
 // pass gives the address to a server, and leaves the last holder running.
 func (w *world) pass(to ident.Incarnation, epoch ident.Epoch) {
 	address := cluster.Address{IP: serviceIP, Holder: to, Epoch: epoch}
-	w.store.apply(store.Txn{Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}})
+	w.store.apply(store.Txn{Then: append(Depart(w.address), store.Op{Key: address.Key(), Value: codec.Encode(address)})})
 	w.hold(address)
 }
 

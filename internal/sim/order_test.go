@@ -48,7 +48,7 @@ func TestCalleeWhoseInviteCameAfterItsCancelDoesNotRingOn(t *testing.T) {
 							w.street.dropped = ""
 						})
 					}
-					return false
+					return !refused && bytes.HasPrefix(data, []byte("INVITE")) // So are the heir's repeats until then.
 				}
 				w.faults.strike(Fault{Kind: Crash}, s.ownerNode())
 				caller.Cancel() // The heir would let the call ring on.

@@ -40,6 +40,8 @@ var (
 	unmet = regexp.MustCompile(`^(?:FALSE|FALSCH|FAUX|FALSO|ONWAAR)$`)
 	// withheld is what a database writes for an empty value, and a portal for one that it hides.
 	withheld = regexp.MustCompile(`^(?:NULL|null|(?i:[(<\[]null[)>\]])|\\N|NaN|[*•●]{3,})$`)
+	// noSecret is what people and programs write in place of a password that they lack or hide. A name may be any of these.
+	noSecret = regexp.MustCompile(`^(?i:[(<\[]?(?:n/a|none|nil|null|nan|undefined|unknown|hidden|redacted|encrypted|not set|tbd|todo)[)>\]]?|x{4,}|[-–—?]+)$`)
 	// variable is a value that its own system, or a template, would have filled in. A generated password may have any sign, so
 	// the forms with one sign at each end, or none, count only as a whole cell that is in capitals or names a secret.
 	variable = regexp.MustCompile(strings.Join([]string{
@@ -70,7 +72,7 @@ func tidy(cell string, column Column) (string, error) {
 	case column.Free && kept == nil:
 	case tidied == "0" && !column.Dialled, unmet.MatchString(tidied):
 		return "", fmt.Errorf("%s holds what a formula gives when it finds nothing; empty the cell, or write =\"…\" around it if it is right", column.Name)
-	case withheld.MatchString(tidied):
+	case withheld.MatchString(tidied), column.Exact && noSecret.MatchString(tidied):
 		return "", fmt.Errorf("%s holds what an export writes for a missing or hidden value; empty the cell, or write =\"…\" around it if it is right", column.Name)
 	case kept == nil && variable.MatchString(tidied):
 		return "", fmt.Errorf("%s holds the name of a variable in place of its value; enter the value, empty the cell, or write =\"…\" around it if it is right", column.Name)

@@ -141,3 +141,14 @@ func TestALargeWrongSheetIsRefusedBeforeItsRowsAreKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordForNoPasswordIsNoPassword(t *testing.T) {
+	for _, word := range []string{"n/a", "N/A", "None", "nan", "undefined", "(hidden)", "<redacted>", "[REDACTED]", "not set", "TBD", "xxxxxxxx", "-", "???"} {
+		if _, err := phones(heading + "a,a.example,100," + word); err == nil || !strings.Contains(err.Error(), "missing or hidden") {
+			t.Errorf("the password %s: %v", word, err)
+		}
+		if _, err := phones("tenant,domain,extension,password,name\na,a.example,100,hush," + word); err != nil {
+			t.Errorf("the name %s: %v", word, err)
+		}
+	}
+}

@@ -275,6 +275,10 @@ components:
         calls:
           format: int64
           type: integer
+        sounds:
+          description: The calls of which it has recorded sound that the members have not taken yet.
+          format: int64
+          type: integer
       required:
         - addresses
         - calls

@@ -36,7 +36,9 @@ func init() {
 func drainNode(cmd *cobra.Command, client *api.Client, name ident.NodeName) error {
 	var last api.Draining
 	err := client.Drain(cmd.Context(), name, func(left api.Draining) {
-		if left != last {
+		if left != last && left.Addresses+left.Calls == 0 {
+			cmd.PrintErrf("%s still has the sound of %d calls, which the members have not taken\n", name, left.Sounds)
+		} else if left != last {
 			cmd.PrintErrf("%s still has %d addresses and %d calls\n", name, left.Addresses, left.Calls)
 		}
 		last = left

@@ -60,3 +60,9 @@ type Files interface {
 	// Read returns a whole recording.
 	Read(ctx context.Context, tenant, file string) ([]byte, error)
 }
+
+// Spool is a server's own disk, for the chunks that Files is slow to take.
+type Spool interface {
+	// Keep does not block, and returns nil if it has no room. The chunk is kept until release, and with left until Files has it.
+	Keep(chunk Chunk) (release func(left bool))
+}

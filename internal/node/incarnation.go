@@ -166,7 +166,7 @@ func (in *incarnation) open(closers *[]func()) error {
 		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Gate: in.gate, Media: cfg.Media, SIP: cfg.SIP,
 		Interface: cfg.Addresses.Interface, OnReport: in.onReport, Pulse: in.node.page.Pulse, Log: in.log,
 		Heirs: func(view *cluster.View) []cluster.Heir { return plan.New(view).Heirs(in.self.Incarnation) },
-		Music: func(name string) []int16 { return in.directory().Music(name) }, Files: in.node.sounds,
+		Music: func(name string) []int16 { return in.directory().Music(name) }, Files: in.node.sounds, Spool: in.node.spool.Load(),
 		Replacement: func(tenant, prompt string) string {
 			t, _ := in.directory().Tenant(tenant)
 			return t.Prompts[prompt]

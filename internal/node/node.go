@@ -36,6 +36,7 @@ import (
 	"stayline/internal/sip/push"
 	"stayline/internal/sip/shaken"
 	soundsclient "stayline/internal/sounds/client"
+	"stayline/internal/sounds/spool"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	replicaclient "stayline/internal/store/replica/client"
@@ -52,7 +53,8 @@ type node struct {
 	store        *etcd.Client
 	ledger       *replicaclient.Client
 	sounds       *soundsclient.Client
-	delivery     *delivery.Config // Nil unless the node is a member.
+	spool        atomic.Pointer[spool.Spool] // Nil unless the node is a server.
+	delivery     *delivery.Config            // Nil unless the node is a member.
 	reserve      ledger.Reserve
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	provisioning *provision.Provisioning
@@ -210,6 +212,8 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 			return nil
 		})
 		group.Go(func() error { return n.relight(ctx) })
+		n.spool.Store(n.startSpool())
+		defer n.spool.Load().Close()
 		return n.serve(ctx)
 	}
 	group.Go(func() error { return peerlink.PassOn(ctx, n.cfg.Endpoint, n.store.TLS(), n.view.Load) })

@@ -141,7 +141,7 @@ func (n *node) leave(ctx context.Context) {
 		}
 		return drained, needed
 	})
-	if !over {
+	if n.awaitSpool(ctx); !over {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)

@@ -45,8 +45,9 @@ type Config struct {
 	Heirs func(*cluster.View) []cluster.Heir
 	// Replacement returns the name, for Music, of what a tenant has in place of a spoken prompt, or "". It may be nil.
 	Replacement func(tenant, prompt string) string
-	// Files keeps recordings. It may be nil.
+	// Files keeps recordings, and Spool what that is slow to take. Each may be nil.
 	Files media.Files
+	Spool media.Spool
 	// OnReport is called from one goroutine, and must not block.
 	OnReport func(media.Report)
 	// Pulse, if set, is called by the first audio thread at each of its turns, and so at least every idleWait.
@@ -147,6 +148,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 	ctx, r.stop = context.WithCancel(ctx)
 	r.library = playback.NewLibrary(ctx, playback.Sources{Provisioned: c.Music, Replacement: c.Replacement, Files: c.Files}, c.Log)
 	r.recorder = tape.NewRecorder(ctx, c.Files, c.Log)
+	r.recorder.Spool = c.Spool
 	go r.run(ctx)
 	return r, nil
 }

@@ -2,6 +2,7 @@ package tape
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -134,7 +135,9 @@ func (c *Conversation) run() {
 			more = false
 		}
 	}
-	c.markFinalSilence()
+	if c.recorder.running.Err() == nil { // Otherwise an heir goes on.
+		c.markFinalSilence()
+	}
 	for i := range c.channels {
 		c.channels[i].cutOff()
 	}
@@ -205,7 +208,7 @@ func (c *Conversation) store(chunks iter.Seq[media.Chunk]) {
 		c.storing.Add(1)
 		c.recorder.store(part, func(err error) {
 			defer c.storing.Done()
-			if err != nil {
+			if err != nil && !errors.Is(err, errSpooled) {
 				lostAudio.Add(float64(len(part.Audio)) / media.Channels / media.SampleRate)
 				c.warning.Do(func() { c.recorder.warn(part.File, err) })
 			}

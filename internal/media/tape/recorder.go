@@ -28,6 +28,8 @@ const (
 	retryTime   = 500 * time.Millisecond
 	// Of the chunks that have failed, retriesAtOnce are tried again. Others may pass one in mostPassed of its tries.
 	retriesAtOnce, mostPassed = 16, 60
+	// spoolAfter is how long a chunk waits for the store before it is copied to the server's disk.
+	spoolAfter = time.Second
 	// lastChance is how long the chunks of a relay that is closing are still offered.
 	lastChance = 300 * time.Millisecond
 )
@@ -45,6 +47,9 @@ var (
 
 // Recorder makes the recordings of one relay.
 type Recorder struct {
+	// Spool, which may be nil, is set before the first recording.
+	Spool media.Spool
+
 	files media.Files
 	log   *slog.Logger
 	group sync.WaitGroup
@@ -89,12 +94,38 @@ func (r *Recorder) store(chunk media.Chunk, done func(error)) {
 	case r.files == nil:
 		done(errors.New("there is no store of sound files"))
 	case !r.unstored.TryAcquire(weight):
-		done(errors.New("too much audio waits for the store"))
+		done(r.spool(chunk)(errors.New("too much audio waits for the store"), true))
 	default:
 		r.group.Go(func() {
 			defer r.unstored.Release(weight)
-			done(r.put(chunk))
+			spooled := sync.OnceValue(func() func(error, bool) error { return r.spool(chunk) })
+			slow := time.AfterFunc(spoolAfter, func() { spooled() })
+			err := r.put(chunk)
+			if stopped := err != nil && r.storing.Err() != nil; !slow.Stop() || stopped {
+				err = spooled()(err, stopped)
+			}
+			done(err)
 		})
+	}
+}
+
+// errSpooled says that a chunk is not stored yet, and that the spool will see to it.
+var errSpooled = errors.New("it waits on this server's disk")
+
+// spool copies a chunk to the server's disk. The function takes the outcome of its offers, and whether it is left to the spool.
+func (r *Recorder) spool(chunk media.Chunk) func(err error, left bool) error {
+	var release func(bool)
+	if r.Spool != nil {
+		release = r.Spool.Keep(chunk)
+	}
+	return func(err error, left bool) error {
+		if release == nil {
+			return err
+		}
+		if release(left); left {
+			return errSpooled
+		}
+		return err
 	}
 }
 

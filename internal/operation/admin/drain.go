@@ -6,11 +6,14 @@ import (
 	"net/http"
 	"slices"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/sounds"
 	"stayline/internal/store"
 	"stayline/internal/store/replica"
 )
@@ -55,7 +58,9 @@ func (s *drainAPI) drain(ctx context.Context, in *named) (left api.Draining, err
 		}
 		left.Calls += len(share.Calls)
 	}
-	return left, nil
+	waiting, err := ledger.Notebook{Log: s.Ledger}.Find(ctx, notes.Named(sounds.WaitingKey(name)))
+	left.Sounds = len(sounds.WaitingCalls(waiting.Value(sounds.WaitingKey(name)), clock.Now()))
+	return left, err
 }
 
 type placeInput struct {

@@ -51,6 +51,10 @@ func (d *deliverer) round(ctx context.Context) error {
 		d.longSeals = make(chan struct{}, longAtOnce)
 		d.seals, d.closing, d.failures = make(chan struct{}, sealsAtOnce), map[sounds.ID]bool{}, map[sounds.ID]error{}
 	}
+	awaited, err := d.awaited(ctx)
+	if err != nil {
+		return err
+	}
 	ended := map[sounds.ID]time.Time{}
 	for note, err := range ledger.EachNote(ctx, d.Copy, sounds.DraftPrefix) {
 		if err != nil {
@@ -61,7 +65,11 @@ func (d *deliverer) round(ctx context.Context) error {
 			continue
 		}
 		since := cmp.Or(d.ended[draft.ID], time.Now())
-		if ended[draft.ID] = since; d.Leads() || time.Since(since) > leadersTurn {
+		if ended[draft.ID] = since; awaited[draft.ID.Call] != nil {
+			d.mu.Lock()
+			d.failures[draft.ID] = awaited[draft.ID.Call]
+			d.mu.Unlock()
+		} else if d.Leads() || time.Since(since) > leadersTurn {
 			d.begin(ctx, draft)
 		}
 	}
@@ -147,7 +155,7 @@ func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
 	if !draft.Greeting && !draft.Upload {
 		var err error
 		ended := func(chunks []sounds.Chunk) bool { return sounds.Ended(chunks, 0) }
-		file, err = d.seal(ctx, material{id: draft.ID, join: sounds.Join, ended: ended})
+		file, err = d.seal(ctx, material{id: draft.ID, join: sounds.Join, ended: ended, awaits: d.awaits})
 		if err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ func (d *deliverer) finish(ctx context.Context, key string) error {
 	}
 	for _, id := range parts {
 		join := func(chunks []sounds.Chunk) []byte { return assembly.Join(id, chunks) }
-		if _, err := d.seal(ctx, material{id, join, ended, assembly.Length() > longTime, parts[1:]}); err != nil {
+		if _, err := d.seal(ctx, material{id, join, ended, assembly.Length() > longTime, parts[1:], d.awaits}); err != nil {
 			return err
 		}
 		ended = nil

@@ -21,6 +21,8 @@ type material struct {
 	long  bool
 	// earlier are the parts whose chunks its server sends first.
 	earlier []sounds.ID
+	// awaits, if set, returns an error while a server says that it has more of the sound.
+	awaits func(context.Context, sounds.ID) error
 }
 
 // seal stores the file, once its chunks have ended and it has stayed the same for settleTime. A server offers chunks for as
@@ -91,6 +93,11 @@ func (d *deliverer) sealIfFinal(ctx context.Context, m material, seen sounds.Fil
 	}
 	d.seals <- struct{}{}
 	defer func() { <-d.seals }()
+	if m.awaits != nil {
+		if err := m.awaits(ctx, m.id); err != nil {
+			return file, false, err
+		}
+	}
 	chunks, err := d.Recordings.Chunks(ctx, m.id)
 	if err != nil {
 		return file, false, err

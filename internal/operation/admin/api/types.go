@@ -187,6 +187,7 @@ type Changed struct {
 type Draining struct {
 	Addresses int `json:"addresses"`
 	Calls     int `json:"calls"`
+	Sounds    int `json:"sounds,omitempty" doc:"The calls of which it has recorded sound that the members have not taken yet."`
 }
 
 // Position is a place in the history of ownership, from which /v1/history can go on.

@@ -36,7 +36,7 @@ const othersReturnWithin = time.Hour
 
 func (n *node) dialSounds(ctx context.Context) *client.Client {
 	return client.New(ctx, client.Config{
-		Probe: n.store.Probe(), Level: n.store.Level, Members: func() []cluster.Member { return n.view.Load().Members.List },
+		Self: n.store.Self(), Probe: n.store.Probe(), Level: n.store.Level, Members: func() []cluster.Member { return n.view.Load().Members.List },
 		Alive: func(member cluster.Member) bool {
 			return slices.ContainsFunc(n.store.Status(), func(s etcd.MemberStatus) bool { return s.Member == member && s.Alive })
 		},

@@ -64,6 +64,7 @@ type member struct {
 	troubles trouble.Board
 	hung     sync.RWMutex // Held while it answers nothing.
 	down     atomic.Bool
+	putBytes atomic.Int64 // Of the files that it was sent.
 	stop     func()
 }
 
@@ -118,6 +119,9 @@ func (s *site) start(i int) {
 	k.Serve(mux)
 	var serving sync.RWMutex // Closing the server waits for no request, which could then write to a folder that is being removed.
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == string(client.AskPut) {
+			m.putBytes.Add(r.ContentLength)
+		}
 		m.hung.RLock()
 		defer m.hung.RUnlock()
 		if serving.TryRLock() {

@@ -32,6 +32,8 @@ const (
 // Config is what a Client needs.
 type Config struct {
 	Probe *probe.Client
+	// Self is this node. If it is a member, what it has itself is not fetched from the others.
+	Self cluster.Member
 	// Members returns those that are listed, of which a write needs a majority.
 	Members func() []cluster.Member
 	// Alive reports whether a member has answered lately. It only decides who is asked first, and who is waited for.
@@ -76,24 +78,28 @@ type answer[A any] struct {
 // ask sends a request in the background. The channel must have room for the answer. Ending ctx early costs
 // the connection, and so a handshake.
 func ask[R, A any](ctx context.Context, lane *probe.Client, method probe.Method[R, A], member cluster.Member, wait time.Duration, request R, answers chan<- answer[A]) {
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, wait)
-		defer cancel()
-		value, err := method.Call(ctx, lane, member.Endpoint, request)
-		answers <- answer[A]{member, value, err}
-	}()
+	go func() { answers <- call(ctx, lane, method, member, wait, request) }()
 }
+
+func call[R, A any](ctx context.Context, lane *probe.Client, method probe.Method[R, A], member cluster.Member, wait time.Duration, request R) answer[A] {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	value, err := method.Call(ctx, lane, member.Endpoint, request)
+	return answer[A]{member, value, err}
+}
+
+func (c *Client) reached(wanted level.Level) bool { return c.Level == nil || c.Level() >= wanted }
 
 func noMajority(failures []error) error {
 	return errors.Join(append([]error{errors.New("no majority of members serves sound")}, failures...)...)
 }
 
 // write goes on after it has returned, so that the slower members get their copies too.
-func write[R any](ctx context.Context, c *Client, lane *probe.Client, method probe.Method[R, Done], wait time.Duration, request R) error {
+func (c *Client) write(ctx context.Context, send func(cluster.Member) error) error {
 	members := c.Members()
 	answers, needed := make(chan answer[Done], len(members)), store.Majority(len(members))
 	for _, member := range members {
-		ask(c.ctx, lane, method, member, wait, request, answers)
+		go func() { answers <- answer[Done]{member: member, err: send(member)} }()
 	}
 	var failures []error
 	for stored := 0; stored < needed; {
@@ -123,7 +129,9 @@ func (c *Client) Put(ctx context.Context, chunk media.Chunk) error {
 	if len(chunk.Audio) == 0 && c.Level != nil && c.Level() < level.Three { // That level added the end mark.
 		return nil
 	}
-	return write(ctx, c, c.lanes.appends, AskAppend, patience, Appending{id, sounds.ChunkOf(chunk)})
+	return c.write(ctx, func(to cluster.Member) error {
+		return call(c.ctx, c.lanes.appends, AskAppend, to, patience, Appending{id, sounds.ChunkOf(chunk)}).err
+	})
 }
 
 // Read implements media.Files.
@@ -158,7 +166,24 @@ func (c *Client) Sealer(id sounds.ID, done func(sounds.File, error)) {
 
 // Save returns once a majority have the file on disk. Its draft must have been committed.
 func (c *Client) Save(ctx context.Context, file sounds.File, audio []byte) error {
-	return write(ctx, c, c.lanes.puts, AskPut, patienceFor(file), Putting{file, audio})
+	return c.write(ctx, func(to cluster.Member) error { return c.put(to, file, audio) })
+}
+
+func (c *Client) put(to cluster.Member, file sounds.File, audio []byte) error {
+	return call(c.ctx, c.lanes.puts, AskPut, to, patienceFor(file), Putting{file, audio}).err
+}
+
+// Make is Save for a part of a call's recording. Only a member whose own chunks do not give the file is sent it.
+func (c *Client) Make(ctx context.Context, making Making, audio []byte) error {
+	return c.write(ctx, func(to cluster.Member) error {
+		if c.reached(level.Four) {
+			made := call(c.ctx, c.lanes.puts, AskMake, to, patienceFor(making.File), making)
+			if made.err != nil || made.value.Stored {
+				return made.err
+			}
+		}
+		return c.put(to, making.File, audio)
+	})
 }
 
 // Join returns what has been recorded so far.
@@ -175,9 +200,7 @@ func (c *Client) Join(ctx context.Context, id sounds.ID) ([]byte, error) {
 func (c *Client) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, error) {
 	waiting := slices.Clone(c.Members())
 	answers, needed := make(chan answer[Recorded], len(waiting)), store.Majority(len(waiting))
-	for _, member := range waiting {
-		ask(c.ctx, c.lanes.drafts, AskChunks, member, ChunksPatience, id, answers)
-	}
+	c.askChunks(waiting, id, answers)
 	var chunks []sounds.Chunk
 	var sizes []int // Of the answers that are not partial.
 	var answered int
@@ -194,7 +217,7 @@ func (c *Client) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, erro
 			if waiting = slices.DeleteFunc(waiting, func(m cluster.Member) bool { return m == a.member }); a.err != nil {
 				failures = append(failures, a.err)
 			} else if chunks, answered = append(chunks, a.value.Chunks...), answered+1; !a.value.Partial {
-				sizes = append(sizes, sizeOf(a.value.Chunks))
+				sizes = append(sizes, a.value.Size())
 			}
 		}
 		agreed := len(sizes) >= needed && slices.Min(sizes) == slices.Max(sizes) && sizes[0] > 0
@@ -211,11 +234,25 @@ func (c *Client) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, erro
 	return chunks, nil
 }
 
-func sizeOf(chunks []sounds.Chunk) (bytes int) {
-	for _, chunk := range chunks {
-		bytes += len(chunk.Audio)
+// askChunks asks the node's own member first, and the others only for what that lacks.
+func (c *Client) askChunks(members []cluster.Member, id sounds.ID, answers chan answer[Recorded]) {
+	has, asksOwn := Having{ID: id}, slices.Contains(members, c.Self) && c.reached(level.Four)
+	if asksOwn {
+		ask(c.ctx, c.lanes.drafts, AskChunks, c.Self, ChunksPatience, id, answers)
+		select {
+		case own := <-answers:
+			has.Add(own.value.Chunks)
+			answers <- own
+		case <-time.After(stragglerWait):
+		}
 	}
-	return bytes
+	for _, member := range members {
+		if !asksOwn {
+			ask(c.ctx, c.lanes.drafts, AskChunks, member, ChunksPatience, id, answers)
+		} else if member != c.Self {
+			ask(c.ctx, c.lanes.drafts, AskOthers, member, ChunksPatience, has, answers)
+		}
+	}
 }
 
 // Agree reports whether a majority of some members answer an inquiry within a second, and as wanted.

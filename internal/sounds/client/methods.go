@@ -2,7 +2,9 @@ package client
 
 import (
 	"hash/crc32"
+	"time"
 
+	"stayline/internal/recording"
 	"stayline/internal/sounds"
 	"stayline/internal/store/probe"
 )
@@ -13,6 +15,7 @@ const (
 	AskChunks   probe.Method[sounds.ID, Recorded] = "/sounds/chunks"
 	AskOthers   probe.Method[Having, Recorded]    = "/sounds/other-chunks" // A build of level 2 does not serve it.
 	AskPut      probe.Method[Putting, Done]       = "/sounds/put"
+	AskMake     probe.Method[Making, Made]        = "/sounds/make" // It needs level 4.
 	AskGet      probe.Method[Getting, Got]        = "/sounds/get"
 	AskStanding probe.Method[Inquiry, Standing]   = "/sounds/standing"
 )
@@ -31,6 +34,17 @@ type Recorded struct {
 	Chunks []sounds.Chunk `cbor:"1,keyasint,omitempty" level:"2"`
 	// Partial says that the member has still to copy what was stored without it.
 	Partial bool `cbor:"2,keyasint,omitempty" level:"3"`
+	// Omitted counts the bytes of sound that are left out, because the asker has them.
+	Omitted int `cbor:"3,keyasint,omitempty" level:"4"`
+}
+
+// Size counts the bytes of sound that the member has.
+func (r Recorded) Size() int {
+	bytes := r.Omitted
+	for _, chunk := range r.Chunks {
+		bytes += len(chunk.Audio)
+	}
+	return bytes
 }
 
 // Having asks for the chunks of a recording that the asker does not have.
@@ -58,6 +72,20 @@ func (h *Having) Add(chunks []sounds.Chunk) (added []sounds.Chunk) {
 type Putting struct {
 	File  sounds.File `cbor:"1,keyasint" level:"2"`
 	Audio []byte      `cbor:"2,keyasint" level:"2"`
+}
+
+// Making asks a member to make a part of a call's recording from its own chunks.
+type Making struct {
+	File  sounds.File     `cbor:"1,keyasint" level:"4"`
+	Draft recording.Draft `cbor:"2,keyasint" level:"4"`
+	// At is the time of the draft's assembly.
+	At time.Time `cbor:"3,keyasint" level:"4"`
+}
+
+// Made answers a Making.
+type Made struct {
+	// Stored is false if the member's chunks give another file.
+	Stored bool `cbor:"1,keyasint,omitempty" level:"4"`
 }
 
 // Getting asks for a file. A member fetches one that has been moved to S3.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,9 +151,15 @@ func (k *Keeper) Serve(mux *http.ServeMux) {
 		return client.Recorded{Chunks: chunks, Partial: partial}, err
 	}))
 	client.AskOthers.Serve(mux, inFolder(k, func(ctx context.Context, f *opened, has client.Having) (client.Recorded, error) {
+		partial := k.partial()
 		chunks, err := f.Chunks(ctx, has.ID)
-		return client.Recorded{Chunks: has.Add(chunks)}, err
+		others := client.Recorded{Chunks: has.Add(chunks), Partial: partial}
+		if k.reached(level.Four) {
+			others.Omitted = client.Recorded{Chunks: chunks}.Size() - others.Size()
+		}
+		return others, err
 	}))
+	client.AskMake.Serve(mux, inFolder(k, makeFile))
 	client.AskPut.ServeUpTo(mux, sounds.MaxSamples+1<<10, inFolder(k, func(ctx context.Context, f *opened, p client.Putting) (client.Done, error) {
 		return client.Done{}, f.Put(ctx, p.File, p.Audio)
 	}))
@@ -177,6 +184,19 @@ func inFolder[R, A any](k *Keeper, answer func(context.Context, *opened, R) (A, 
 		}
 		return answer(ctx, folder, request)
 	}
+}
+
+func makeFile(ctx context.Context, folder *opened, m client.Making) (client.Made, error) {
+	assembly := m.Draft.Assemble(m.At)
+	chunks, err := folder.Chunks(ctx, m.File.ID)
+	if err != nil || !slices.Contains(assembly.Parts(), m.File.ID) {
+		return client.Made{}, nil //nolint:nilerr // It is then sent the file.
+	}
+	audio := assembly.Join(m.File.ID, chunks)
+	if !m.File.Is(audio) {
+		return client.Made{}, nil
+	}
+	return client.Made{Stored: true}, folder.Put(ctx, m.File, audio)
 }
 
 func (k *Keeper) get(ctx context.Context, folder *opened, asked client.Getting) (client.Got, error) {

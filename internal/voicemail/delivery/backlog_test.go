@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/client"
 )
@@ -28,7 +30,7 @@ func (trickle) Save(context.Context, sounds.File, []byte) error { return nil }
 func TestARecordingIsNotFinishedWhileItsSilenceStillArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, whole := trickle{since: time.Now()}, false
-		d := &deliverer{Config: Config{Recordings: store}, seals: make(chan struct{}, sealsAtOnce)}
+		d := &deliverer{Config: Config{Recordings: store}, seals: semaphore.NewWeighted(sealsAtOnce)}
 		d.Mailboxes.Files = store
 		ended := func(chunks []sounds.Chunk) bool { whole = len(chunks) > 30; return whole }
 		if _, err := d.seal(t.Context(), material{join: func([]sounds.Chunk) []byte { return nil }, ended: ended}); err != nil || !whole {
@@ -57,7 +59,7 @@ func (b backlog) Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, erro
 func TestARecordingIsNotFinishedWhileAnEarlierPartStillArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, whole := backlog{trickle{since: time.Now()}}, false
-		d := &deliverer{Config: Config{Recordings: store}, seals: make(chan struct{}, sealsAtOnce), longSeals: make(chan struct{}, 1)}
+		d := &deliverer{Config: Config{Recordings: store}, seals: semaphore.NewWeighted(sealsAtOnce), longSeals: make(chan struct{}, 1)}
 		d.Mailboxes.Files = store
 		last := material{id: sounds.ID{Part: 1}, earlier: []sounds.ID{{}}, join: func([]sounds.Chunk) []byte { return nil }}
 		last.ended = func(chunks []sounds.Chunk) bool { whole = len(chunks) > 0; return whole }

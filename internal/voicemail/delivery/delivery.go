@@ -17,6 +17,7 @@ import (
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sounds"
+	"stayline/internal/sounds/client"
 	"stayline/internal/voicemail"
 	"stayline/internal/voicemail/mailbox"
 )
@@ -30,6 +31,7 @@ const (
 // Recordings is the store's side that has the chunks.
 type Recordings interface {
 	Chunks(ctx context.Context, id sounds.ID) ([]sounds.Chunk, error)
+	Make(ctx context.Context, making client.Making, audio []byte) error
 }
 
 // Sender sends one e-mail.

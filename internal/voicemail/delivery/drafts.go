@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"stayline/internal/base/clock"
 	"stayline/internal/base/trouble"
 	"stayline/internal/ledger"
@@ -18,13 +20,16 @@ import (
 )
 
 const (
-	// leadersTurn is how long the other members leave a draft to the leader.
-	leadersTurn = 5 * time.Second
+	// leadersTurn is how long the other members leave a draft to the leader, and turnPerDraft how much longer for each that
+	// waits with it. They would only repeat its work.
+	leadersTurn, turnPerDraft = 5 * time.Second, 20 * time.Millisecond
 	// uploadTime is longer than the API lets any request take.
 	uploadTime  = 15 * time.Minute
 	overdueTime = 30 * time.Second
-	// draftsAtOnce and sealsAtOnce bound the drafts in hand, and those of them whose sound is in memory.
-	draftsAtOnce, sealsAtOnce = 256, 8
+	// draftsAtOnce bounds the drafts in hand, and sealsAtOnce the length of those whose sound is in memory. Each counts
+	// as at least lightestSeal and at most heaviestSeal.
+	draftsAtOnce, sealsAtOnce  = 2048, int64(8 * heaviestSeal)
+	lightestSeal, heaviestSeal = 30 * time.Second, 4 * time.Minute
 	// Fewer of those of over longTime are read at once, since on a slow link they would all run out of time together.
 	longAtOnce, longTime = 1, 10 * time.Minute
 )
@@ -34,9 +39,10 @@ const undelivered trouble.Kind = "messages_undelivered"
 // deliverer closes the drafts whose calls have ended.
 type deliverer struct {
 	Config
-	tasks            *sync.WaitGroup
-	ended            map[sounds.ID]time.Time // When each was first seen so.
-	seals, longSeals chan struct{}
+	tasks     *sync.WaitGroup
+	ended     map[sounds.ID]time.Time // When each was first seen so.
+	seals     *semaphore.Weighted
+	longSeals chan struct{}
 
 	// cramped is held while a recording of several parts is finished on full disks.
 	cramped sync.Mutex
@@ -49,7 +55,7 @@ type deliverer struct {
 func (d *deliverer) round(ctx context.Context) error {
 	if d.seals == nil {
 		d.longSeals = make(chan struct{}, longAtOnce)
-		d.seals, d.closing, d.failures = make(chan struct{}, sealsAtOnce), map[sounds.ID]bool{}, map[sounds.ID]error{}
+		d.seals, d.closing, d.failures = semaphore.NewWeighted(sealsAtOnce), map[sounds.ID]bool{}, map[sounds.ID]error{}
 	}
 	awaited, err := d.awaited(ctx)
 	if err != nil {
@@ -69,7 +75,7 @@ func (d *deliverer) round(ctx context.Context) error {
 			d.mu.Lock()
 			d.failures[draft.ID] = awaited[draft.ID.Call]
 			d.mu.Unlock()
-		} else if d.Leads() || time.Since(since) > leadersTurn {
+		} else if d.Leads() || time.Since(since) > leadersTurn+time.Duration(len(d.ended))*turnPerDraft {
 			d.begin(ctx, draft)
 		}
 	}

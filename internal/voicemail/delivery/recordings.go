@@ -17,6 +17,7 @@ import (
 	"stayline/internal/recording"
 	"stayline/internal/recording/catalog"
 	"stayline/internal/sounds"
+	"stayline/internal/sounds/client"
 )
 
 const recordingsFull, recordingsFilling trouble.Kind = "recordings_full", "recordings_filling"
@@ -35,7 +36,11 @@ func (d *deliverer) finish(ctx context.Context, key string) error {
 	if !readable {
 		return unreadable(key)
 	}
-	assembly := draft.Assemble(d.Now())
+	now := d.Now()
+	assembly := draft.Assemble(now)
+	save := func(ctx context.Context, file sounds.File, audio []byte) error {
+		return d.Recordings.Make(ctx, client.Making{File: file, Draft: draft, At: now}, audio)
+	}
 	parts, ended := assembly.Parts(), assembly.Ended
 	// Only a whole recording frees room, so the first parts of many must not use up what is left.
 	if full, _ := d.Copy.Find(ctx, notes.Named(sounds.UnavailableKey)); len(full.Notes) > 0 && len(parts) > 1 {
@@ -44,7 +49,7 @@ func (d *deliverer) finish(ctx context.Context, key string) error {
 	}
 	for _, id := range parts {
 		join := func(chunks []sounds.Chunk) []byte { return assembly.Join(id, chunks) }
-		if _, err := d.seal(ctx, material{id, join, ended, assembly.Length() > longTime, parts[1:], d.awaits}); err != nil {
+		if _, err := d.seal(ctx, material{id, join, ended, save, assembly.Length(), parts[1:], d.awaits}); err != nil {
 			return err
 		}
 		ended = nil

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,7 +19,10 @@ type material struct {
 	join func([]sounds.Chunk) []byte
 	// ended reports whether no more chunks are on the way. It is nil if that is known already.
 	ended func([]sounds.Chunk) bool
-	long  bool
+	// save, if set, takes the place of the store's Save.
+	save func(context.Context, sounds.File, []byte) error
+	// length is 0 if it is not known.
+	length time.Duration
 	// earlier are the parts whose chunks its server sends first.
 	earlier []sounds.ID
 	// awaits, if set, returns an error while a server says that it has more of the sound.
@@ -87,12 +91,15 @@ func (d *deliverer) countChunks(ctx context.Context, parts []sounds.ID) (count i
 }
 
 func (d *deliverer) sealIfFinal(ctx context.Context, m material, seen sounds.File, offered bool) (file sounds.File, sealed bool, _ error) {
-	if m.long {
+	if m.length > longTime {
 		d.longSeals <- struct{}{}
 		defer func() { <-d.longSeals }()
 	}
-	d.seals <- struct{}{}
-	defer func() { <-d.seals }()
+	weight := int64(min(max(cmp.Or(m.length, heaviestSeal), lightestSeal), heaviestSeal))
+	if err := d.seals.Acquire(ctx, weight); err != nil {
+		return file, false, err
+	}
+	defer d.seals.Release(weight)
 	if m.awaits != nil {
 		if err := m.awaits(ctx, m.id); err != nil {
 			return file, false, err
@@ -106,7 +113,11 @@ func (d *deliverer) sealIfFinal(ctx context.Context, m material, seen sounds.Fil
 	if file = sounds.NewFile(m.id, audio); m.ended != nil && (file != seen || offered && !m.ended(chunks)) {
 		return file, false, nil
 	}
-	if len(audio) > 0 {
+	switch {
+	case len(audio) == 0:
+	case m.save != nil:
+		err = m.save(ctx, file, audio)
+	default:
 		err = d.Mailboxes.Files.Save(ctx, file, audio)
 	}
 	return file, true, err

@@ -8,11 +8,16 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"stayline/internal/sounds"
 )
 
 // slowLink carries the chunks of two long recordings in time.
-type slowLink struct{ reading atomic.Int32 }
+type slowLink struct {
+	Recordings
+	reading atomic.Int32
+}
 
 func (l *slowLink) Chunks(context.Context, sounds.ID) ([]sounds.Chunk, error) {
 	l.reading.Add(1)
@@ -25,11 +30,11 @@ func (l *slowLink) Chunks(context.Context, sounds.ID) ([]sounds.Chunk, error) {
 
 func TestLongRecordingsThatEndTogetherAreFinishedOverASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &deliverer{Config: Config{Recordings: &slowLink{}}, seals: make(chan struct{}, sealsAtOnce), longSeals: make(chan struct{}, longAtOnce)}
+		d := &deliverer{Config: Config{Recordings: &slowLink{}}, seals: semaphore.NewWeighted(sealsAtOnce), longSeals: make(chan struct{}, longAtOnce)}
 		var all sync.WaitGroup
-		for range sealsAtOnce {
+		for range 8 {
 			all.Go(func() {
-				if _, err := d.seal(t.Context(), material{join: sounds.Join, long: true}); err != nil {
+				if _, err := d.seal(t.Context(), material{join: sounds.Join, length: 2 * longTime}); err != nil {
 					t.Error(err)
 				}
 			})

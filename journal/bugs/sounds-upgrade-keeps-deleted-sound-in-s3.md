@@ -4,7 +4,7 @@
 
 **Who found it.** A model that tested the fixes to the storage of sound and had written none of them.
 
-**How it showed.** In [the script](../../test/repro/sounds-upgrade-keeps-deleted-sound-in-s3), two objects stayed, and were reported as unknown. No release had this bug.
+**How it showed.** In its script, which went with [level 2](../oldest-level.md), two objects stayed, and were reported as unknown. No release had this bug.
 
 **Cause.** At level 3 the leader forgot what it had seen at level 2, and went only by the notes.
 

@@ -2778,6 +2778,10 @@ components:
         max_calls:
           format: int64
           type: integer
+        max_probed_calls:
+          format: int64
+          minimum: 0
+          type: integer
         name:
           type: string
         number_format:

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/limit"
 	"stayline/internal/lab/trace"
+	"stayline/internal/provision/directory"
 )
 
 // Each of these faults would also have lost its BYE, or loses its answer to ours.
@@ -54,6 +56,27 @@ func TestAnySilentEndThatHangsUpInALongOutageIsBilledUntilThat(t *testing.T) {
 		s.world.faults.strike(Fault{Kind: PowerCut, For: 40 * time.Second}, s.owner().node)
 		caller.HangUp(trace.HungUp)
 		s.expectBill(caller, caller, billingError)
+	})
+}
+
+func TestManySilentCarrierLegsThatVanishAreEachBilledToTheSecond(t *testing.T) {
+	tellEach(t, Plan{}, []limit.Positive{0, 1000}, func(s *stage, rate limit.Positive) {
+		file := provisioning()
+		file.Trunks[0].ReinvitesPerSecond = rate
+		s.world.changed = build(file).(*directory.Snapshot)
+		var calls [][2]*end
+		for range 12 {
+			caller, carrier := s.call(s.alice, outside, s.carrier)
+			s.hold(carrier, caller, true)
+			calls = append(calls, [2]*end{caller, carrier})
+		}
+		s.pause(5 * time.Second)
+		for _, c := range calls {
+			c[1].Drop(trace.HungUp)
+		}
+		for _, c := range calls {
+			s.expectBill(c[0], c[1], billingError)
+		}
 	})
 }
 

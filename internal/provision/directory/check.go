@@ -168,6 +168,9 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 	e.within(at, "register_s", t.RegisterSeconds, maxCallSeconds)
 	e.within(at, "max_calls", t.Lines(), maxCount)
 	e.positive(at, "reinvites_per_s", t.ReinvitesPerSecond, maxCount)
+	if t.MaxProbedCalls != nil {
+		e.within(at, "max_probed_calls", *t.MaxProbedCalls, maxCount)
+	}
 	e.checkTrunkRole(at, t)
 	if t.Register && t.Username == "" {
 		e.fail(at, "register", "a trunk that registers needs a username")

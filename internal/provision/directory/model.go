@@ -165,6 +165,8 @@ type Trunk struct {
 	SRTP               bool           `yaml:"srtp,omitempty" json:"srtp,omitempty"`
 	MaxCalls           *int           `yaml:"max_calls,omitempty" json:"max_calls,omitempty"` // 0 allows none.
 	ReinvitesPerSecond limit.Positive `yaml:"reinvites_per_s,omitempty" json:"reinvites_per_s,omitempty" minimum:"1"`
+	// MaxProbedCalls is how many of its silent calls each server probes more than once a second. 0 allows none.
+	MaxProbedCalls *int `yaml:"max_probed_calls,omitempty" json:"max_probed_calls,omitempty" level:"4" minimum:"0"`
 	// RequireEncryption refuses calls without SRTP. The transport must be TLS.
 	RequireEncryption bool `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
 	// Serves makes it a feature server, which may call as any of these tenants.

@@ -30,16 +30,8 @@ func (m *Manager) nextTurn(name string, earliest time.Time) (turn time.Time, lim
 	if spec.ReinvitesPerSecond == 0 {
 		return earliest, false
 	}
-	servers, rank := 0, 0
-	for incarnation := range m.view.Servers {
-		if !m.view.Live(incarnation) {
-			continue
-		}
-		if servers++; incarnation < m.cfg.Self {
-			rank++
-		}
-	}
-	servers, turn = max(servers, 1), earliest
+	servers, rank := m.rank()
+	turn = earliest
 	if turns, share := m.turns[name], max(int(spec.ReinvitesPerSecond)/servers, 1); len(turns) >= share {
 		if free := turns[len(turns)-share].Add(paceSpan); free.After(turn) {
 			turn = free
@@ -51,6 +43,19 @@ func (m *Manager) nextTurn(name string, earliest time.Time) (turn time.Time, lim
 		turn = turn.Add((slot*time.Duration(rank) + round - time.Duration(turn.UnixNano())%round) % round)
 	}
 	return turn, true
+}
+
+// rank returns how many servers share a carrier's rate, and how many of them come before this one.
+func (m *Manager) rank() (servers, rank int) {
+	for incarnation := range m.view.Servers {
+		if !m.view.Live(incarnation) {
+			continue
+		}
+		if servers++; incarnation < m.cfg.Self {
+			rank++
+		}
+	}
+	return max(servers, 1), rank
 }
 
 func (m *Manager) book(name string, turn, now time.Time) {

@@ -159,6 +159,7 @@ const trunks = {
       fields: [
         { path: "max_calls", label: "Calls at once", type: amount("calls", "1000") },
         { path: "reinvites_per_s", label: "The carrier’s limit on re-INVITEs", type: amount("a second", "None") },
+        { path: "max_probed_calls", label: "Silent calls that a server probes often", type: amount("calls", "Up to 64"), help: "These are billed to the second even if their party vanishes." },
         { path: "address", label: "Service address", type: text("Chosen by the cluster"), help: "The one that its signalling leaves from, or “any”." },
         { path: "serves", label: "Is a feature server for", type: many(tenant("Add a tenant")), help: "Leave it empty for a carrier. A feature server may call as any of these tenants." },
       ],

@@ -44,6 +44,23 @@ func TestTalkingEndWhoseAnchorListensThroughAnOutageIsBilledWithoutDoubt(t *test
 	})
 }
 
+// Its anchor hears just what it does of an end that hangs up as it talks, but the copies of its BYE come at other times.
+func TestEndThatFirstMutesInAnOutageAndHangsUpLaterHasADoubt(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{1500 * time.Millisecond, 3 * time.Second, 6 * time.Second}, func(s *stage, muted time.Duration) {
+		w := s.world
+		caller, _ := s.call(s.alice, bob, s.bob)
+		s.loseMajority(20 * time.Second)
+		s.pause(2 * time.Second)
+		caller.muted, caller.mutedAt = true, w.now
+		s.pause(muted)
+		w.street.dropped = "BYE sip:call@"
+		caller.HangUp(trace.HungUp)
+		s.pause(18*time.Second - muted)
+		w.street.dropped = ""
+		s.expectDoubt(caller)
+	})
+}
+
 // Its audio stops with its re-INVITE, which it gives up after 32 s.
 func TestEndThatAsksToHoldInALongOutageIsNotTakenToHaveLeftThen(t *testing.T) {
 	replaySeeds(t, DrawSilent, map[string][]uint64{"its last packet passed for its leaving": {41001805}})

@@ -1,6 +1,6 @@
-# On slow disks a transferor's leg ends before the transferor is told, with no doubt
+# On slow disks a transferor's leg ended before the transferor was told, with no doubt
 
-**Open.**
+**Fixed.**
 
 **Who found it.** A model that fixed other faults of stalled disks, in a run of the history load.
 
@@ -10,4 +10,6 @@
 
 **What was tried.** Counting a BYE that waits behind another request as unsent mended two of the four timings that failed in the simulation. But it gave a leg a needless doubt of 1.7 s in seed 130 of `TestRecordedSeeds`, and was undone. Also keeping Watch.Inquire from settling while the BYE has not left changed neither of the other two.
 
-**Test.** `TestTransferorIsBilledUntilItIsToldOnSlowDisks`, with the tag `open`, is expected to fail.
+**Fix.** While our BYE waits behind another request, the bill stays open for up to 8 s without a fault, and each step moves its end on. The earlier attempt moved the end only by the time of a slow save, and so missed a stall between two steps. The end's own BYE, or its 200 to ours, then proves the longer time, so no needless doubt arises.
+
+**Test.** `TestTransferorIsBilledUntilItIsToldOnSlowDisks` now has 25 timings of a stall or a crash. 16 of them failed before, by 1.4 to 11.8 s.

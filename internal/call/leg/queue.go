@@ -53,6 +53,11 @@ func (q *Queue) drop(methods ...sipgo.RequestMethod) {
 	*q = slices.DeleteFunc(*q, func(r *request) bool { return slices.Contains(methods, r.role()) })
 }
 
+// holdsBye reports whether a BYE has yet to be sent.
+func (q *Queue) holdsBye() bool {
+	return slices.ContainsFunc(*q, func(r *request) bool { return r.role() == sipgo.BYE && r.Seq == 0 })
+}
+
 // head returns the first request, or nil.
 func (q *Queue) head() *request {
 	if len(*q) == 0 {

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/sip/txn"
@@ -89,7 +90,7 @@ func (e *Evidence) end() Moment {
 		raise(&m.Earliest, e.presumed())
 	}
 	// An end that has never paused left when an anchor that was listening had its last packet, unless that was for a hold.
-	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(stop) {
+	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(stop) && e.mayHaveHungUp(stop) {
 		lower(&m.Latest, txn.Latest(stop.Add(lastPacketError), m.At))
 	}
 	lower(&m.Earliest, m.At)
@@ -110,6 +111,15 @@ func (e *Evidence) mayHaveHeld(stop time.Time) bool {
 	}
 	// A connection may go on backing off long after the fault.
 	return e.Back().After(lastCopy) || !e.found(wordless) && txn.Latest(e.GoneBy, e.bye.disownedAt).After(lastCopy)
+}
+
+// mayHaveHungUp reports whether the end's BYE, if any came, can have been sent at the given time. One whose every copy is out of step
+// with that follows a first mute.
+func (e *Evidence) mayHaveHungUp(at time.Time) bool {
+	return len(e.bye.copies) == 0 || slices.ContainsFunc(e.bye.copies, func(a Arrival) bool {
+		age := a.At.Sub(at)
+		return a.Stream || a.Detoured || !a.readAtOnce() || (age-nearestCopy(age)).Abs() < txn.T1
+	})
 }
 
 // Known returns the last time at which the end is known to have been in the call, leaving out the presumption that

@@ -76,6 +76,8 @@ type bye struct {
 	overtook time.Time
 	// stalledAt is when a probe was made that had no response until the end left. Its connection may have stalled.
 	stalledAt time.Time
+	// unwatched says that nothing would have shown a stall of its connection that fell between two keep-alives.
+	unwatched bool
 	// prompt says that an earlier owner found that no fault had delayed the first copy.
 	prompt bool
 }
@@ -129,6 +131,8 @@ func (e *Evidence) sentBy(a *Arrival) time.Time {
 		return txn.Latest(e.Seen, e.tried)
 	case stalled: // Or it came at once. The middle halves the error.
 		return a.At.Add(-max(thirdCopy, a.At.Sub(e.Seen)) / 2)
+	case a.Stream && e.bye.unwatched: // Likewise.
+		return txn.Latest(e.Seen, a.At.Add(-thirdCopy/2))
 	case a.MayBeThird: // Likewise, unless its copies or its audio tell more.
 		return cmp.Or(e.bye.datedByCopies(), a.At.Add(-thirdCopy/2))
 	}

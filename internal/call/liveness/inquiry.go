@@ -59,6 +59,8 @@ type inquiry struct {
 	cleared bool
 	// untoldAt is the time of the last step, if our BYE had not left before that.
 	untoldAt time.Time
+	// queued says that our BYE then waited behind another request.
+	queued bool
 	// steppedAt is that of any last step. What came during its save, if that was slow, has been read by readBy.
 	steppedAt, readBy time.Time
 
@@ -124,6 +126,10 @@ func (w *Watch) HungUp(a Arrival, now time.Time) {
 		if held := w.probes.heldBack; a.At.Sub(held.To).Abs() < tryingTime {
 			lower(&w.bye.stalledAt, held.From)
 		}
+		if w.bye.first() == nil {
+			w.bye.unwatched = w.audio.absent() && a.At.Sub(txn.Latest(w.Seen, w.probes.last.at, w.probes.repliedAt)) > Precision
+		}
+		w.stayUntold(a.At)
 		w.overtake(&a)
 		w.addBye(a, now)
 		w.findings |= saidBye
@@ -236,6 +242,14 @@ func (w *Watch) awaitsByeAfterReinvite(now time.Time, ways Ways) bool {
 	return !q.byeDue.IsZero()
 }
 
+// awaitsByeAfterStop gives an end whose audio stopped in a fault the time to repeat its BYE, which may show that it had only muted.
+func (w *Watch) awaitsByeAfterStop(now time.Time, ways Ways) bool {
+	q, stop := w.inquiry, w.lastStop()
+	unheard := !stop.IsZero() && w.lost().presumed && w.Back().Sub(stop) > Precision && w.GoneBy.Sub(stop) > Precision
+	mayCome := ways.Direct && !w.Rerouted && q.stage == gone && q.spoke && q.parting != accepted && !w.found(saidBye)
+	return unheard && mayCome && w.audio.witnessedStop() && q.waits(w.Back().Add(byeCopies), now)
+}
+
 // Cleared takes the 200 to our BYE.
 func (w *Watch) Cleared() {
 	q := w.inquiry
@@ -279,6 +293,7 @@ type Ways struct {
 	Direct bool // It needs none or has kept its own, and the way to it is known.
 	Absent bool // It has lost its connection, and answered on no other.
 	Untold bool // Our BYE leaves with this step at the earliest.
+	Queued bool // It has so far waited behind another request.
 }
 
 // Inquiry says what an open bill needs now.
@@ -301,12 +316,16 @@ type Inquiry struct {
 // Inquire moves an open bill on.
 func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	q := w.inquiry
-	q.steppedAt = now
+	if ways.Queued && !q.queued && q.stage == clearing {
+		q.endDue = now.Add(byePatience)
+	}
+	q.steppedAt, q.queued = now, ways.Queued
+	w.stayUntold(now)
 	proved := w.GoneBy.Sub(w.shown()) < closeEnough
 	if w.review(now, ways, proved); ways.Untold && !q.gone() {
 		q.untoldAt, next.Save = now, proved
 	}
-	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways)
+	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways) || w.awaitsByeAfterStop(now, ways)
 	mayDate := drawing && w.undated() && !w.audio.lastAt.IsZero() // Many ends send RTCP as they hang up.
 	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved || mayDate)
 	if !drawing { // A stack may keep the dialog until its BYE is answered.
@@ -339,6 +358,13 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 		next.AskEnd, next.Reinvite, q.reinvited = false, !q.reinvited, true
 	}
 	return next
+}
+
+// stayUntold keeps an end in its dialog while our BYE waits behind another request.
+func (w *Watch) stayUntold(until time.Time) {
+	if q := w.inquiry; q.queued && !q.gone() && until.Sub(w.GoneBy) > answerTrip {
+		w.GoneBy = until
+	}
 }
 
 // review ends the stages that have nothing more to give.

@@ -44,6 +44,7 @@ type probes struct {
 	spared         bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
 	openAt         time.Time     // When the last OPTIONS was made that showed the way to be open, and not that the end was there.
 	againAt        time.Time     // When to ask again, after such a 200 that came too soon.
+	repliedAt      time.Time     // When the last response came.
 	heldBack       Outage        // From the last request whose response a connection held back, until that came.
 	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
@@ -244,6 +245,7 @@ func (w *Watch) Replied(seq uint32, gone bool) {
 
 // ReplyCame takes the arrival of any response. A late one on a connection was held back, and so was what comes just behind it.
 func (w *Watch) ReplyCame(seq uint32, a Arrival) {
+	raise(&w.probes.repliedAt, a.At)
 	for _, q := range []*question{&w.probes.last, &w.probes.previous} {
 		if q.seq != seq || q.replied || q.at.IsZero() {
 			continue

@@ -1,5 +1,3 @@
-//go:build open
-
 package sim
 
 import (
@@ -7,17 +5,28 @@ import (
 	"time"
 )
 
+// Its BYE waits behind a NOTIFY.
 func TestTransferorIsBilledUntilItIsToldOnSlowDisks(t *testing.T) {
-	tell(t, func(s *stage) {
+	type mishap struct {
+		save, after time.Duration
+		fault       FaultKind
+	}
+	var all []mishap
+	for _, save := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond} {
+		for after := save; after < 7*save; after += save {
+			all = append(all, mishap{save, after, Stall}, mishap{save, after, Crash})
+		}
+	}
+	tellEach(t, Plan{}, append(all, mishap{900 * time.Millisecond, 3 * time.Second, Stall}), func(s *stage, m mishap) {
 		transferor, _ := s.call(s.alice, outside, s.carrier)
 		transferor.Hold(true, func(int) {})
 		consultation, _ := s.call(s.alice, bob, s.bob)
 		s.pause(2 * time.Second)
 		owner := s.owner().node
-		s.slowDisks(900 * time.Millisecond)
+		s.slowDisks(m.save)
 		transferor.Refer(bob, consultation.Leg)
-		s.pause(3 * time.Second)
-		s.world.faults.strike(Fault{Kind: Stall, For: 10 * time.Second}, owner)
+		s.pause(m.after)
+		s.world.faults.strike(Fault{Kind: m.fault, For: 10 * time.Second}, owner)
 		s.pause(20 * time.Second)
 		s.owner().server.HangUp(s.owned().ID)
 		s.pause(20 * time.Second)
@@ -25,7 +34,7 @@ func TestTransferorIsBilledUntilItIsToldOnSlowDisks(t *testing.T) {
 		for _, r := range s.world.judge.records {
 			for _, l := range r.Legs {
 				if l.SIPCallID == transferor.SIPCallID && lasted-l.BillableMS > max(1000, l.DoubtMS) {
-					t.Errorf("BUG: a leg of %d ms was billed %d, with a doubt of %d", lasted, l.BillableMS, l.DoubtMS)
+					s.broken("a leg of %d ms was billed %d, with a doubt of %d", lasted, l.BillableMS, l.DoubtMS)
 				}
 			}
 		}

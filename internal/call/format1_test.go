@@ -52,7 +52,7 @@ func TestCallsStoredInFormat1GetTheirAnchorsAndTheirRecords(t *testing.T) {
 				if anchors[i].Holds != holds {
 					t.Errorf("anchor %d holds: %t", i, anchors[i].Holds)
 				}
-				anchors[i].Carrier, anchors[i].Holds, anchors[i].Translated = false, false, 0 // Format 1 did not say.
+				anchors[i].Carrier, anchors[i].Holds, anchors[i].Translated, anchors[i].Trunk, anchors[i].Awaited = false, false, 0, "", false // Format 1 did not say.
 			}
 			if !slices.Equal(anchors, sample.Anchors) {
 				t.Errorf("the anchors are\n%+v, not\n%+v", anchors, sample.Anchors)

@@ -11,17 +11,32 @@ func (v *View) MissedAt(ip netip.Addr, trunk string) bool {
 	return slices.Contains(v.Servers[v.Addresses[ip].Holder].Misses, trunk)
 }
 
-// AnchorFor returns the address for a new anchor of a trunk's carrier. That is the usual one, unless the carrier is missed
-// there. It is then one of the trunk's server, else of a server that the carrier answers, else of any other that will last.
+// ReachedByAny reports whether a server has found that the carrier of a trunk which is down or doubted answers it.
+func (v *View) ReachedByAny(trunk string) bool {
+	for _, server := range v.Servers {
+		if !server.Fenced && slices.Contains(server.Reaches, trunk) {
+			return true
+		}
+	}
+	return false
+}
+
+// AnchorFor returns the address for a new anchor of a trunk's carrier. That is the usual one, unless the carrier is missed there.
 func (v *View) AnchorFor(trunk string, usual netip.Addr) netip.Addr {
 	if !v.MissedAt(usual, trunk) {
 		return usual
 	}
+	return cmp.Or(v.AnchorAwayFrom(trunk, usual), usual)
+}
+
+// AnchorAwayFrom returns an address of another server for a trunk's carrier, if there is any: one of the trunk's server, else
+// of a server that the carrier answers, else of any other that will last.
+func (v *View) AnchorAwayFrom(trunk string, usual netip.Addr) netip.Addr {
 	pin := v.Trunks[trunk].IP
 	var beside, proven, sound, other netip.Addr
 	for _, a := range v.SortedAddresses() {
 		switch holder := v.Servers[a.Holder]; {
-		case a.IP.Is6() != usual.Is6(), !v.Live(a.Holder), !v.Reachable(a.IP), v.Leaving(a.IP), v.MissedAt(a.IP, trunk):
+		case a.IP.Is6() != usual.Is6(), a.Holder == v.Addresses[usual].Holder, !v.Live(a.Holder), !v.Reachable(a.IP), v.Leaving(a.IP), v.MissedAt(a.IP, trunk):
 		case a.IP == pin:
 			return pin
 		case a.Holder == v.Addresses[pin].Holder:
@@ -34,5 +49,5 @@ func (v *View) AnchorFor(trunk string, usual netip.Addr) netip.Addr {
 			other = a.IP
 		}
 	}
-	return cmp.Or(beside, proven, sound, other, usual)
+	return cmp.Or(beside, proven, sound, other)
 }

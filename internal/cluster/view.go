@@ -64,10 +64,12 @@ type Server struct {
 	Unrouted string `cbor:"160,keyasint,omitzero" level:"2"`
 	// NoStandby says that it cannot relay for an address which it does not hold.
 	NoStandby bool `cbor:"184,keyasint,omitzero" level:"3"`
-	// Reaches names the trunks of others that are down, but whose carriers answer this server.
+	// Reaches names the trunks that are down or that another doubts, but whose carriers answer this server.
 	Reaches []string `cbor:"185,keyasint,omitempty" level:"3"`
-	// Misses names the trunks that must keep off its addresses, which cannot move, since their carriers answer only others.
+	// Misses names the trunks that must keep off its addresses, since their carriers answer only others.
 	Misses []string `cbor:"195,keyasint,omitempty" level:"3"`
+	// Doubts names the trunks whose audio it anchors, and whose carriers have stopped answering it.
+	Doubts []string `cbor:"230,keyasint,omitempty" level:"4"`
 	// Tries, while its ends are silent, counts the holders in a row that have found them so.
 	Tries uint8          `cbor:"183,keyasint,omitzero" level:"2"`
 	Rev   store.Revision `cbor:"-"`

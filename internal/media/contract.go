@@ -69,6 +69,10 @@ type Spec struct {
 	Fax bool `cbor:"160,keyasint,omitempty" level:"2"`
 
 	Translated Translated `cbor:"210,keyasint,omitempty" level:"3"`
+
+	// Trunk is a carrier's, and Awaited says that it is in the call and should be sending.
+	Trunk   string `cbor:"230,keyasint,omitempty" level:"4"`
+	Awaited bool   `cbor:"231,keyasint,omitempty" level:"4"`
 }
 
 // Translated says how readily a stream is taken for an end's although its signalling does not have that IP address, as behind
@@ -230,6 +234,10 @@ type Report struct {
 	SinceKey time.Duration `cbor:"210,keyasint,omitempty" level:"3"`
 	// Unfound is for how long there has been audio for the end, and no address at which to send it.
 	Unfound time.Duration `cbor:"230,keyasint,omitempty" level:"4"`
+	// Silenced is for how long nothing has come to the address from the host of an Awaited end, if that looks like a cut.
+	Silenced time.Duration `cbor:"231,keyasint,omitempty" level:"4"`
+	// Trunk is the Spec's, for the anchor's own server.
+	Trunk string `cbor:"-"`
 
 	// The rest are reported at once, and then every RepeatEvery until a Spec shows that the call has acted on them.
 
@@ -260,6 +268,8 @@ const (
 	StoppedAfter = 200 * time.Millisecond
 	// StopNoticed is the longest time from an end's last packet to the report that it has stopped.
 	StopNoticed = 700 * time.Millisecond
+	// SilencedAfter is the shortest silence of a carrier's host that looks like a cut.
+	SilencedAfter = 2 * time.Second
 	// RepeatEvery is the time between the reports of something that a call has yet to act on.
 	RepeatEvery = StopNoticed - StoppedAfter
 )

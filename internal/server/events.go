@@ -104,6 +104,7 @@ func (s *Server) Gap(to ident.Incarnation) {
 func (s *Server) Report(report media.Report) {
 	ip := report.Anchor.Addr()
 	s.draws.NoteReport(&report)
+	s.reach.NoteAnchor(report.Trunk, ip)
 	since := txn.Latest(s.absence.ListeningSince(), s.witness.Since(&report), s.addresses.InheritedAt(ip), s.draws.Until(ip), s.removals.Until(ip))
 	report.Listened = max(0, report.At.Sub(since))
 	s.router.Report(report)

@@ -138,6 +138,7 @@ type faults struct {
 	// unheard nodes reach no end, and unhearing ones are reached by none. Only stories set them.
 	unheard, unhearing []*node
 	unplugged          *party // It gets nothing.
+	hostCut            hostCut
 }
 
 func (f *faults) begin(w *world) {

@@ -354,6 +354,7 @@ func (in *incarnation) send(packet sip.Packet) {
 		case c != nil && !in.open() && packet.Call == "":
 			in.sendOnceOpen(c, packet.Data, in.world.now+writeTimeout)
 		case !in.open() || slices.Contains(in.world.faults.unheard, in.node):
+		case in.world.faults.hostCut.loses(sipOut, in.node, packet.Flow.Remote):
 		case in.world.faults.unplugged != nil && in.world.faults.unplugged.address == packet.Flow.Remote:
 		case c != nil:
 			in.world.judge.sent(in, packet)
@@ -394,7 +395,7 @@ func (in *incarnation) receive(data []byte, flow sip.Flow) {
 }
 
 func (in *incarnation) hears(flow sip.Flow) bool {
-	return in.held[flow.Local.Addr()] && !slices.Contains(in.world.faults.unhearing, in.node)
+	return in.held[flow.Local.Addr()] && !in.world.faults.hostCut.loses(sipIn, in.node, flow.Remote) && !slices.Contains(in.world.faults.unhearing, in.node)
 }
 
 // handle takes what has been read even if its address has been released since, as a real node does.

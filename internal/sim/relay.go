@@ -51,6 +51,8 @@ type anchor struct {
 	servedAt, servedFrom time.Duration
 	countedAt            time.Duration // When its first packet after a gap can have been saved.
 	removed              bool          // By its owner.
+	awaitedAt            time.Duration
+	silenced             bool // By its last report.
 }
 
 func newRelay(in *incarnation) *relay {
@@ -129,6 +131,9 @@ func (r *relay) Install(spec media.Spec) error {
 		r.bridgedAt[spec.Remote] = r.in.world.now
 	}
 	delete(r.promised, spec.Anchor)
+	if spec.Awaited != a.Awaited {
+		a.awaitedAt = r.in.world.now
+	}
 	r.follow(a, &spec)
 	a.Spec, a.greeted = spec, a.greeted && a.Epoch == spec.Epoch && a.Owner == spec.Owner
 	return nil
@@ -166,7 +171,7 @@ func (r *relay) listen() {
 		}
 		// The relay's sweep notices a stop anywhere between the two bounds.
 		stopped := a.flowing && now-a.heardAt >= media.StoppedAfter+time.Duration(at.Port()/2%5)*listenEvery
-		if r.attend(a, sending) || now >= a.reportAt || sending && !a.greeted || stopped {
+		if r.attend(a, sending) || now >= a.reportAt || sending && !a.greeted || stopped || r.silenced(a) > 0 && !a.silenced {
 			a.greeted = a.greeted || sending
 			r.report(a)
 		}
@@ -180,7 +185,7 @@ func (r *relay) hear(a *anchor) bool {
 	if slices.Contains(w.faults.unhearing, r.in.node) {
 		sending, r.deafAt = false, w.now
 	}
-	if sending = sending && w.routes[a.Anchor.Addr()] == r.in && slices.Contains([]netip.Addr{a.Remote.Addr(), a.SignalIP}, source.Addr()); sending {
+	if sending = sending && !w.faults.hostCut.loses(audioIn, r.in.node, source) && w.routes[a.Anchor.Addr()] == r.in && slices.Contains([]netip.Addr{a.Remote.Addr(), a.SignalIP}, source.Addr()); sending {
 		first := !a.heard || w.now-a.heardAt > 2*listenEvery
 		if !a.heard {
 			a.beganAt = w.now
@@ -197,6 +202,23 @@ func (r *relay) hear(a *anchor) bool {
 		}
 	}
 	return sending
+}
+
+// silenced takes every stop of a carrier's audio for one that may be a cut, since no end here suppresses silence.
+func (r *relay) silenced(a *anchor) time.Duration {
+	last := max(a.awaitedAt, a.heardAt)
+	if !a.Awaited || r.in.world.now-last < media.SilencedAfter {
+		return 0
+	}
+	for _, other := range r.anchors {
+		if other.Remote.Addr() == a.Remote.Addr() && other.Anchor.Addr() == a.Anchor.Addr() {
+			last = max(last, other.heardAt)
+		}
+	}
+	if r.in.world.now-last < media.SilencedAfter {
+		return 0
+	}
+	return r.in.world.now - last
 }
 
 // canSave reports whether the way from the anchor to the store is open.
@@ -223,6 +245,8 @@ func (r *relay) report(a *anchor) {
 	if a.heard {
 		report.Quiet, report.Began, report.Packets, a.packets = now-a.heardAt, now-a.beganAt, a.packets, 0
 	}
+	report.Trunk, report.Silenced = a.Trunk, r.silenced(a)
+	a.silenced = report.Silenced > 0
 	r.complete(a, &report)
 	a.reportAt, a.flowing = now+media.ReportEvery, report.Flowing()
 	in.loop.Post(func() { in.server.Report(report) })
@@ -244,7 +268,7 @@ func (in *incarnation) forwarding(at netip.AddrPort) *anchor {
 func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 	entry := w.routes[at.Addr()]
 	near := entry.forwarding(at)
-	if near == nil || near.Holds || near.Remote.Addr() != source.Addr() && (near.Remote.IsValid() || near.SignalIP != source.Addr()) {
+	if near == nil || w.faults.hostCut.loses(audioIn, entry.node, source) || near.Holds || near.Remote.Addr() != source.Addr() && (near.Remote.IsValid() || near.SignalIP != source.Addr()) {
 		return netip.AddrPort{}
 	}
 	exit := w.incarnations[entry.relayer(near.Peer.Addr())]
@@ -253,7 +277,7 @@ func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 		far.Peer != at && far.PeerOnward != at || far.Call != near.Call || far.Mute || far.Music.On || far.prompting(w.now) || near.Epoch < far.Epoch && !far.Planned && !far.Unclaimed {
 		return netip.AddrPort{}
 	}
-	if far.Unsaved && exit.relay.view.Fenced(far.Owner) {
+	if far.Unsaved && exit.relay.view.Fenced(far.Owner) || w.faults.hostCut.loses(audioOut, exit.node, far.Remote) {
 		return netip.AddrPort{}
 	}
 	return cmp.Or(far.Remote, far.Learnt.Source)

@@ -23,8 +23,8 @@ const portPatience = 4 * time.Second
 type Audio struct {
 	Anchor netip.AddrPort `cbor:"1,keyasint,omitzero"`
 	Learnt media.Learnt   `cbor:"2,keyasint,omitzero"`
-	// Onward replaces an anchor on a fixed address that a drain takes with it. The end keeps the old one until it
-	// accepts, so that a slow phone loses no more audio than a quick one.
+	// Onward replaces an anchor on a fixed address that a drain takes with it, or one that is cut from its carrier.
+	// The end keeps the old one until it accepts, so that a slow phone loses no more audio than a quick one.
 	Onward netip.AddrPort `cbor:"3,keyasint,omitzero"`
 	// Forbidden says that no audio may be sent to the address in the end's description.
 	Forbidden bool    `cbor:"4,keyasint,omitempty"`
@@ -48,6 +48,7 @@ type Audio struct {
 	Conversion *media.Mix `cbor:"150,keyasint,omitempty" level:"2"`
 	Former     former     `cbor:"120,keyasint,omitzero" level:"2"`
 
+	trials     trials         // cut.go
 	allocateAt time.Time      // When to ask for an anchor again.
 	refusedAt  time.Time      // When one was first refused.
 	lost       netip.AddrPort // The last one that was given up with its address.
@@ -78,6 +79,7 @@ func (a *Audio) Drop() {
 // hold here, since no two anchors use one index of one SSRC.
 func (a *Audio) moveTo(anchor netip.AddrPort) {
 	received := a.Learnt.Received
+	a.trials.due = false
 	if a.Anchor, a.Onward, a.Learnt = anchor, (netip.AddrPort{}), (media.Learnt{}); received.Stamps.Known && !received.Stamps.Erratic {
 		a.Learnt.Received = received
 	}
@@ -101,6 +103,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 	s.Life.Report(r)
 	s.NoteIf(r.Heard && s.Unconfirmed(), Learnt) // An heir would know of no other sign from it.
 	a.DTLS.take(s, r.Handshake)
+	a.trials.report(s, &r)
 	a.giveUpUnfound(s, r.Unfound)
 }
 
@@ -117,7 +120,7 @@ func (a *Audio) settle(s Side) {
 	if s.IsPhone() {
 		allocation.Near = s.Path.Flow.Local.Addr()
 	} else {
-		allocation.Trunk = s.Trunk
+		allocation.Trunk, allocation.Near = s.Trunk, a.refuge(s)
 	}
 	s.Allocations, a.allocateAt = append(s.Allocations, allocation), s.Now.Add(askAgain)
 }
@@ -162,8 +165,9 @@ func (a *Audio) countResumes(s Side) {
 func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 	switch {
 	case a.Anchor.IsValid():
-		if err == nil && a.needsOnward(s) && !s.View.Leaving(anchor.Addr()) {
+		if err == nil && a.needsOnward(s) && !s.View.Leaving(anchor.Addr()) && anchor.Addr() != a.Anchor.Addr() {
 			a.Onward, a.allocateAt = anchor, time.Time{}
+			a.trials.begin()
 			s.Note(Granted)
 		}
 	case err == nil:
@@ -184,7 +188,7 @@ func (a *Audio) bearsRefusal(now time.Time) bool {
 }
 
 func (a *Audio) needsOnward(s Side) bool {
-	return !a.Onward.IsValid() && s.View.Leaving(a.Anchor.Addr()) && s.Route().mayLeave()
+	return !a.Onward.IsValid() && (s.View.Leaving(a.Anchor.Addr()) || a.refuge(s).IsValid()) && s.Route().mayLeave()
 }
 
 // offerOnward turns an offer into one of the onward anchor, if there is one.
@@ -240,7 +244,7 @@ func (l *Leg) Spec(far Far, music string) media.Spec {
 	spec := media.Spec{
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
 		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives() || l.listensUnbilled(), Holds: l.Session.Holding,
-		WebRTC: l.webRTC(), Fax: l.Faxing(),
+		WebRTC: l.webRTC(), Fax: l.Faxing(), Trunk: l.Trunk, Awaited: l.awaited(),
 	}
 	if l.aim(&spec); !l.mayCarry() {
 		return spec
@@ -271,5 +275,6 @@ func (l *Leg) SpareSpec(present media.Spec) (media.Spec, bool) {
 	spare, moved := present, l.Audio
 	moved.moveTo(l.Audio.spare())
 	spare.Anchor, spare.Learnt, spare.Mute, spare.Music = moved.Anchor, moved.Learnt, true, media.Music{}
+	spare.Awaited = false
 	return spare, l.State == Up && spare.Anchor.IsValid()
 }

@@ -124,11 +124,12 @@ func (s Recovery) heldAt(ip netip.Addr) addressEpoch {
 	return addressEpoch{ip, address.Epoch}
 }
 
-// stranded reports whether the leg is on a fixed address that is gone. Nothing tells of one that died before
+// stranded reports whether the leg is on a fixed address that is gone, or on one that is cut from its carrier. Nothing tells of one that died before
 // the leg moved to it, or while the leg was changing calls.
 func (s Recovery) stranded() bool {
 	gone := func(ip netip.Addr) bool { return s.View.Addresses[ip].Fixed && !s.View.Reachable(ip) }
-	return gone(s.Audio.Anchor.Addr()) && s.State != Clearing || gone(s.Path.Flow.Local.Addr()) && (!s.Path.Lost() || s.datagrams())
+	return gone(s.Audio.Anchor.Addr()) && s.State != Clearing || gone(s.Path.Flow.Local.Addr()) && (!s.Path.Lost() || s.datagrams()) ||
+		s.cutFromCarrier()
 }
 
 // doubtStop is for an anchor whose last holder gave it up while the ends were not answering. It may have reported as a
@@ -158,8 +159,12 @@ func (s Recovery) Repair(reinvite bool) {
 		reinvite = true
 	}
 	var wait time.Duration
-	if !s.View.Reachable(s.Path.Flow.Local.Addr()) {
-		if s.loseAddress(); s.Trunk != "" && audio.Anchor.IsValid() && !s.offers().outdated() {
+	cut := s.cutFromCarrier()
+	if cut {
+		s.Interrupt(s.Outage(s.Now.Add(-cutNoticed), s.Now))
+	}
+	if cut || !s.View.Reachable(s.Path.Flow.Local.Addr()) {
+		if s.loseAddress(); s.Trunk != "" && !cut && audio.Anchor.IsValid() && !s.offers().outdated() {
 			wait = yieldTime
 		}
 		reinvite = true

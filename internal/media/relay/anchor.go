@@ -67,6 +67,7 @@ type anchor struct {
 
 	permit     permit
 	allowance  allowance
+	awaited    awaited
 	reception  media.Reception
 	roundTrips packet.RoundTrips
 
@@ -90,13 +91,14 @@ type orders struct {
 	holds     bool // The peer gets none of the end's.
 	unsaved   bool
 	direct    bool
+	carrier   bool
 	fax       bool
 	muxed     bool // The end has RTCP on its RTP port (RFC 5761).
 }
 
 func ordersOf(spec *media.Spec) orders {
 	return orders{
-		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, direct: spec.Direct, fax: spec.Fax,
+		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, direct: spec.Direct, carrier: spec.Carrier, fax: spec.Fax,
 		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote || spec.WebRTC.On(),
 	}
 }
@@ -136,6 +138,9 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, nam
 		a.opened, a.reportAt = change, now+media.ReportEvery
 	}
 	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch || spec.Owner != old.Owner
+	if spec.Awaited != old.Awaited || a.state != installed {
+		a.awaited.since, a.awaited.silenced = now, 0
+	}
 	a.followMix(spec)
 	a.state, a.spec, a.orders = installed, *spec, ordersOf(spec)
 	a.expires = now + reserveTime

@@ -89,6 +89,9 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 	if a.quality.Add(p, w.now, a.orders.clockRate); a.answering != nil {
 		a.overhear(p, w.now)
 	}
+	if a.orders.carrier {
+		a.notePacket(p, w.now)
+	}
 	if a.conversation != nil {
 		a.recordSaid(p)
 	}

@@ -37,6 +37,7 @@ func (r *Relay) keepHouse(ctx context.Context) {
 func (r *Relay) sweep() {
 	r.chooseWitnesses()
 	idle, now := true, r.now()
+	r.findSilenced(now)
 	for a := range r.anchors.All() {
 		a.prompted, idle = 0, false
 		if r.expire(a, now) == installed && !r.onLoan(a) {

@@ -80,6 +80,9 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	} else if a.unfoundAt != 0 {
 		report.Unfound = now - a.unfoundAt
 	}
+	if report.Trunk = a.spec.Trunk; !a.flowing {
+		report.Silenced = a.awaited.silenced
+	}
 	report.Packets, report.Lost, report.Jitter = a.quality.Take()
 	report.PayloadType = a.quality.PayloadType()
 	report.Reception, a.reception = a.reception, media.Reception{Losses: a.reception.Losses}

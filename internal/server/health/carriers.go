@@ -36,13 +36,17 @@ type opinion struct {
 type miss struct {
 	ip netip.Addr
 	at time.Time
+	// silences says that calls had their audio there, and pingShows that pings were lost too.
+	silences, pingShows bool
 }
 
 // askOthersCarriers is a part of each round.
 func (r *Reach) askOthersCarriers() {
-	if r.Now().Sub(r.secondedAt) < sampleEvery {
+	doubted := r.doubtedByOthers()
+	if r.Now().Sub(r.secondedAt) < sampleEvery && slices.Equal(doubted, r.doubted) {
 		return
 	}
+	r.doubted = doubted
 	r.Entry.LostTrunks = slices.DeleteFunc(r.Entry.LostTrunks, r.mayHaveBack)
 	maps.DeleteFunc(r.Entry.Misses, func(name string, m miss) bool { return r.Now().Sub(m.at) >= firstRest && r.mayHaveBack(name) })
 	before := r.opinions
@@ -50,11 +54,12 @@ func (r *Reach) askOthersCarriers() {
 	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
 		trunk := r.View.Trunks[name]
 		lost := slices.Contains(r.Entry.LostTrunks, name) || !r.Entry.Misses[name].at.IsZero()
-		if !lost && (!trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP])) {
+		if !lost && !slices.Contains(doubted, name) && (!trunk.Down() || !r.seconds(r.View.Addresses[trunk.IP])) {
 			continue
 		}
 		flows, own := r.Trunks.AllFlows(name), r.Addresses.Usable(cmp.Or(r.Entry.Misses[name].ip, trunk.IP))
-		if len(flows) == 0 || len(own) == 0 {
+		pings := len(own) == 0 && r.Entry.Misses[name].pingShows && r.Ping != nil
+		if len(flows) == 0 || len(own) == 0 && !pings {
 			continue
 		}
 		o := before[name]
@@ -62,20 +67,39 @@ func (r *Reach) askOthersCarriers() {
 			o = &opinion{target: target{callID: fmt.Sprintf("reach-%016x", r.Rand.Uint64())}}
 		}
 		r.opinions[name], o.flow, o.cseq = o, flows[int(o.cseq)%len(flows)], o.cseq+1
-		o.flow.Local = netip.AddrPortFrom(own[0], o.flow.Local.Port())
 		if r.Now().Sub(o.answeredAt) > time.Duration(len(flows)+1)*sampleEvery {
 			o.answers = false
 		}
+		if pings {
+			r.ping(o.flow.Remote.Addr(), func() { o.answers, o.answeredAt = true, r.Now() })
+			continue
+		}
+		o.flow.Local = netip.AddrPortFrom(own[0], o.flow.Local.Port())
 		r.SendSIP(sip.Packet{Flow: o.flow, Data: o.options(r.View), Dial: r.TrunkHost(name)})
 	}
 	r.noteOpinions()
 }
 
-// mayHaveBack reports whether a trunk that this server has lost would do no worse here than where it is.
+// doubtedByOthers returns the doubted trunks that this server is to ask. The trunk's own is, since a carrier may answer no other.
+func (r *Reach) doubtedByOthers() (names []string) {
+	for _, other := range r.View.Servers {
+		for _, name := range other.Doubts {
+			if other.Incarnation != r.Self && !other.Fenced && (r.sendsFrom(r.View.Trunks[name].IP) || r.seconds(cluster.Address{Holder: other.Incarnation, Fixed: true})) {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// mayHaveBack reports whether a trunk that this server has lost would do no worse here than where it is. A server that has
+// no way to ask is tried again in the end.
 func (r *Reach) mayHaveBack(name string) bool {
 	trunk, exists := r.View.Trunks[name]
 	o := r.opinions[name]
-	return !exists || o != nil && o.answers || trunk.Down() && r.Now().Sub(r.Entry.GaveUpAt) >= r.Entry.Rest
+	return !exists || o != nil && o.answers || trunk.Down() && r.Now().Sub(r.Entry.GaveUpAt) >= r.Entry.Rest ||
+		o == nil && !r.Entry.GaveUpAt.IsZero() && r.Now().Sub(r.Entry.GaveUpAt) > awaitFor && len(r.Addresses.Usable(trunk.IP)) == 0
 }
 
 // seconds reports whether this server is one of the few that could serve an address's trunks and follow its holder in a ring.
@@ -116,12 +140,15 @@ func (r *Reach) noteOpinions() {
 func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
 	t.outdone = nil
 	for name, trunk := range s.View.Trunks {
-		switch {
+		switch m := s.Entry.Misses[name]; {
 		case trunk.IP != address.IP:
+		case m.silences && m.at.After(t.since) && s.Now().Sub(m.at) < probeRest && t.refusals < silentTries && s.Plan.Relief(address) != 0:
+			t.outdone, t.failedAt = []string{name}, s.Now().Add(-giveUpAfter-s.Slack) // Calls are silent, and others have been asked.
+			return errNoCarrier
 		case !trunk.Down():
 			t.trunksWorked[name] = true
 		case t.trunksWorked[name] || t.refusals == 1 || !s.View.CanMove(address):
-			if slices.ContainsFunc(s.View.SortedServers(), func(other cluster.Server) bool { return !other.Fenced && slices.Contains(other.Reaches, name) }) {
+			if s.View.ReachedByAny(name) {
 				t.outdone = append(t.outdone, name)
 			}
 		}
@@ -131,19 +158,19 @@ func (s *Serving) lostCarrier(address cluster.Address, t *tenure) error {
 		t.outdoneAt = time.Time{}
 	case s.Now().Sub(t.outdoneAt) <= ownersLag:
 	case !s.View.CanMove(address):
-		s.miss(address.IP, t.outdone)
+		s.Entry.miss(miss{ip: address.IP, at: s.Now()}, t.outdone)
 	case s.Plan.Relief(address) != 0:
 		return errNoCarrier
 	}
 	return nil
 }
 
-// miss has trunks take the address of a server that their carriers answer.
-func (s *Serving) miss(ip netip.Addr, trunks []string) {
-	if s.Entry.Misses == nil {
-		s.Entry.Misses = map[string]miss{}
+// miss sends trunks and their audio to a server that their carriers answer.
+func (e *Entry) miss(m miss, trunks []string) {
+	if e.Misses == nil {
+		e.Misses = map[string]miss{}
 	}
 	for _, name := range trunks {
-		s.Entry.Misses[name] = miss{ip, s.Now()}
+		e.Misses[name] = m
 	}
 }

@@ -105,6 +105,9 @@ type Reach struct {
 	// carriers.go
 	opinions   map[string]*opinion // By trunk.
 	secondedAt time.Time
+	doubted    []string // The trunks that other servers doubted then.
+
+	anchored map[netip.AddrPort]*carrierWay // anchored.go. By the lowest of its hosts.
 
 	// replacing.go
 	requesters     []cluster.Server
@@ -122,7 +125,10 @@ type connectedCall struct {
 // NewReach returns a Reach that asks nobody until Probe.
 func NewReach(cfg ReachConfig) *Reach {
 	cfg.Landmarks = cmp.Or(cfg.Landmarks, new(Landmarks))
-	return &Reach{ReachConfig: cfg, travelling: map[netip.Addr]time.Time{}, sampledAt: map[bool]time.Time{}, ways: ways{of: map[netip.Addr]*way{}}}
+	return &Reach{
+		ReachConfig: cfg, anchored: map[netip.AddrPort]*carrierWay{},
+		travelling: map[netip.Addr]time.Time{}, sampledAt: map[bool]time.Time{}, ways: ways{of: map[netip.Addr]*way{}},
+	}
 }
 
 // DoubtedAt returns when the server was last in doubt that it reaches the ends.
@@ -227,6 +233,7 @@ func (r *Reach) Probe() {
 	r.askCounting(mustAnswer, rest)
 	r.askNext(func(w *target) bool { return !mustAnswer(w) }, probeRest)
 	r.probeWays()
+	r.probeAnchored()
 	r.askOthersCarriers()
 }
 

@@ -209,9 +209,9 @@ func (s *Serving) Check() {
 		}
 	}
 	if s.report(fault); fault == nil && len(s.Entry.LostTrunks) > 0 {
-		s.Raise(Unserved, fmt.Sprintf("it takes no address back until the carrier of the trunk %s answers it; check its route to that, and then restart it if it holds no address", s.Entry.LostTrunks[0]))
+		s.Raise(Unserved, fmt.Sprintf("it takes no address back until the carrier of the trunk %s answers it; check its route to that", s.Entry.LostTrunks[0]))
 	} else if missed := s.View.Servers[s.Self].Misses; fault == nil && len(missed) > 0 {
-		s.Raise(Unserved, fmt.Sprintf("the trunk %s has taken another address, since its carrier answers only other servers; check the route to that", missed[0]))
+		s.Raise(Unserved, fmt.Sprintf("the trunk %s and its audio keep off this server, since its carrier answers only other servers; check the route to that", missed[0]))
 	}
 }
 

@@ -31,15 +31,15 @@ type Findings struct {
 	ProbesWork bool
 	Tries      uint8
 	RetryAt    time.Time
-	// Reaches is Reach's too, and so is StillCutOff, which says that it awaits Landmarks.
-	Reaches     []string
-	StillCutOff bool
+	// Reaches and Doubts are Reach's too, and so is StillCutOff, which says that it awaits Landmarks.
+	Reaches, Doubts []string
+	StillCutOff     bool
 	// FaultSince is zero while Serving finds no fault. For Rest after it has given an address up, the server wants none.
 	FaultSince, GaveUpAt time.Time
 	Rest                 time.Duration
 	// LostTrunks are those for which Serving has given an address up, until Reach finds that their carriers answer again.
 	LostTrunks []string
-	// Misses is the same for trunks that had to leave an address which cannot move.
+	// Misses is the same for trunks whose anchors must keep off this server, or that had to leave an address which cannot move.
 	Misses map[string]miss
 	// Unrouted is Serving's too.
 	Unrouted string
@@ -75,7 +75,7 @@ func (e *Entry) Publish() {
 	self := was
 	self.Place, self.Segments = e.Located.Place, e.Located.Segments
 	self.Ends, self.ProbesWork, self.Reaches = e.Ends, e.ProbesWork, e.Reaches
-	self.Misses = slices.Sorted(maps.Keys(e.Misses))
+	self.Misses, self.Doubts = slices.Sorted(maps.Keys(e.Misses)), e.Doubts
 	self.MixersFull, self.Unrouted, self.NoStandby = e.MixersFull, e.Unrouted, e.NoStandby
 	if self.Tries = 0; e.Ends.Silent() {
 		self.Tries = e.Tries + 1

@@ -166,5 +166,5 @@ func (r *Reach) Answered(response *sipgo.Response) bool {
 		r.tryLandmark(t.flow.Remote.Addr())
 		r.touched()
 	}
-	return i >= 0 || r.answeredOpinion(response)
+	return i >= 0 || r.answeredOpinion(response) || r.answeredAnchored(response)
 }

@@ -149,7 +149,7 @@ func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, trie
 	if !suits(ip) {
 		ip = o.Addresses.Home(wanted.IPv6)
 	}
-	ip = o.View.AnchorFor(wanted.Trunk, ip)
+	ip = o.anchorFor(wanted.Trunk, ip)
 	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
 		last, open := c.takeAllocation(ticket)
 		if !open {
@@ -212,6 +212,7 @@ func (o *Owner) reportFor(c *hosted, report media.Report) {
 		}
 		return
 	}
+	o.noteSilenced(c, c.anchorAt(report.Anchor), &report)
 	if o.feed(c, call.Reported{Report: report}); report.Heard && c.missing() || report.Played != 0 {
 		// Until it has saved that the end is back, the next heir would bill none of the outage. And a caller speaks after a beep.
 		o.wake(c)

@@ -70,7 +70,8 @@ type Config struct {
 type Owner struct {
 	Config
 	pacer      pacer
-	nextOnward time.Time // onward.go
+	nextOnward time.Time                // onward.go
+	deaf       map[deafServer]time.Time // silenced.go
 
 	calls    map[ident.CallID]*hosted
 	ready    []*hosted // The calls whose next step waits for stepTogether.
@@ -90,7 +91,7 @@ type Owner struct {
 // New returns an Owner without calls.
 func New(cfg Config) *Owner {
 	return &Owner{
-		Config: cfg, pacer: pacer{loop: cfg.Loop},
+		Config: cfg, pacer: pacer{loop: cfg.Loop}, deaf: map[deafServer]time.Time{},
 		calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]*pendingClaim{}, joins: map[ident.CallID]*hosted{}, unsaved: map[*hosted]bool{},
 	}
 }
@@ -121,6 +122,7 @@ type hosted struct {
 	joining   *joining          // Nil unless it waits for another call.
 	joined    ident.CallID      // The other call of its last join.
 	shown     lamps.Call
+	silenced  silenced       // silenced.go
 	lanes     []*lane        // order.go
 	ordered   []awaitedOrder // ordered.go
 

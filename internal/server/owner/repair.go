@@ -48,6 +48,7 @@ func (o *Owner) watchSince(c *hosted, seen store.Revision) {
 func (o *Owner) Repair(before *cluster.View) {
 	o.saveAfterRewrites(before)
 	o.askBlocked(before)
+	o.tellMissed(before)
 	moved := movedAddresses(before, o.View)
 	if len(moved) == 0 {
 		return

@@ -165,7 +165,8 @@ func (m *Manager) AllFlows(name string) []sip.Flow {
 func (m *Manager) source(spec *directory.Trunk, pin netip.Addr) netip.Addr {
 	var own netip.Addr
 	for ip := range m.held {
-		if spec.Address == directory.AnyAddress && inet.SameFamily(ip, pin) && m.view.Reachable(ip) && !m.view.Leaving(ip) && (!own.IsValid() || ip.Less(own)) {
+		if spec.Address == directory.AnyAddress && inet.SameFamily(ip, pin) && m.view.Reachable(ip) && !m.view.Leaving(ip) &&
+			!m.view.MissedAt(ip, spec.Name) && (!own.IsValid() || ip.Less(own)) {
 			own = ip
 		}
 	}

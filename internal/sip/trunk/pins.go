@@ -24,17 +24,21 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 	}
 	lasts := func(ip netip.Addr) bool { return view.Reachable(ip) && !view.Leaving(ip) }
 	families := map[string]netip.Addr{}
-	suits := func(name string, ip netip.Addr) bool { // A trunk needs an owner even if no address suits.
-		return (inet.SameFamily(ip, families[name]) || !view.HasFamily(families[name])) && !view.MissedAt(ip, name)
+	inFamily := func(name string, ip netip.Addr) bool { // A trunk needs an owner even if no address suits.
+		return inet.SameFamily(ip, families[name]) || !view.HasFamily(families[name])
+	}
+	suits := func(name string, ip netip.Addr) bool { return inFamily(name, ip) && !view.MissedAt(ip, name) }
+	stays := func(name string, ip netip.Addr) bool { // An address that can move leaves such a server, and takes the trunk along.
+		return lasts(ip) && inFamily(name, ip) && (!view.MissedAt(ip, name) || ip == view.Trunks[name].IP && view.CanMove(view.Addresses[ip]))
 	}
 	var loose []string
 	for _, trunk := range trunks {
 		chosen, _ := netip.ParseAddr(trunk.Address)
 		families[trunk.Name] = familyOf(view, &trunk)
 		switch present := view.Trunks[trunk.Name].IP; {
-		case lasts(chosen) && suits(trunk.Name, chosen):
+		case stays(trunk.Name, chosen):
 			pin(trunk.Name, chosen)
-		case lasts(present) && suits(trunk.Name, present):
+		case stays(trunk.Name, present):
 			pin(trunk.Name, present)
 		default:
 			loose = append(loose, trunk.Name)

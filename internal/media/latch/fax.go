@@ -71,7 +71,7 @@ func (l *Latch) IsLeftOver(from netip.AddrPort, data []byte) bool {
 	switch kind := packet.Classify(data); {
 	case from == l.outgoing && from != l.remote && !l.fax.proven:
 		return kind != packet.Other || !isUDPTL(data)
-	case kind != packet.IsRTP || l.continuesFax(from, data):
+	case kind != packet.IsRTP || l.continuesFax(from, data) || isWholeUDPTL(data):
 		return false
 	}
 	return l.stream.known && packet.RTP(data).SSRC() == l.stream.ssrc
@@ -79,14 +79,42 @@ func (l *Latch) IsLeftOver(from netip.AddrPort, data []byte) bool {
 
 // isUDPTL reports whether a sequence number is followed by a length, and by more bytes than that (ITU-T T.38 §9.1).
 func isUDPTL(data []byte) bool {
-	if len(data) < 4 {
+	return len(data) > 2 && data[2] != 0 && len(skipField(data[2:])) > 0
+}
+
+// isWholeUDPTL also reads the error recovery that follows, which must end with the datagram.
+func isWholeUDPTL(data []byte) bool {
+	rest := skipField(data[min(2, len(data)):])
+	if len(rest) < 2 || rest[0]&^0x80 != 0 {
 		return false
 	}
-	length := int(data[2])
-	if length >= 0x80 {
-		length = int(binary.BigEndian.Uint16(data[2:]) &^ 0x8000)
+	fec := rest[0] != 0
+	if rest = rest[1:]; fec {
+		rest = skipField(rest) // The number of packets that it covers.
 	}
-	return length > 0 && 3+length < len(data)
+	if len(rest) == 0 {
+		return false
+	}
+	fields, rest := rest[0], rest[1:]
+	for range fields {
+		rest = skipField(rest)
+	}
+	return rest != nil && len(rest) == 0
+}
+
+// skipField returns what follows a length and so many bytes, or nil if they are not all there.
+func skipField(data []byte) []byte {
+	var end int
+	switch {
+	case len(data) > 0 && data[0] < 0x80:
+		end = 1 + int(data[0])
+	case len(data) > 1:
+		end = 2 + int(binary.BigEndian.Uint16(data)&^0x8000)
+	}
+	if end == 0 || end > len(data) {
+		return nil
+	}
+	return data[end:]
 }
 
 // faxStream is the UDPTL of the source.

@@ -1,6 +1,7 @@
 package latch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"testing"
@@ -90,6 +91,21 @@ func TestFaxIsFollowedToANewMappingUnlessSomebodyGuesses(t *testing.T) {
 		for i, p := range packets {
 			if l.passes(p.from, training(p.sequence), time.Duration(i+1)*time.Second) != p.passes {
 				t.Errorf("%s: %+v", name, p)
+			}
+		}
+	}
+}
+
+func TestWholeUDPTLIsNotTakenForTheAudioWhoseSSRCItHas(t *testing.T) {
+	for name, recovery := range map[string]string{"nothing": "\x00\x00", "redundancy": "\x00\x02\x01a\x02bc", "FEC": "\x80\x01\x03\x01\x02ab"} {
+		l := faxingAt(4000)
+		l.latch(audioPort, stream{}.after(lastAudio))
+		if page := append(training(40_000)[:3+38], recovery...); !l.passes(audioPort, page, 0) {
+			t.Errorf("a packet with %s is dropped", name)
+		}
+		for sequence := range uint16(1<<16 - 1) {
+			if l.passes(audioPort, append(packet.NewRTP(nil, 0, false, sequence, 1, 0), bytes.Repeat([]byte{0xff}, 160)...), 0) {
+				t.Fatalf("packet %d of the audio passes", sequence)
 			}
 		}
 	}

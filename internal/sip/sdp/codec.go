@@ -55,22 +55,6 @@ func (c Codec) ClockRate() uint32 {
 	return uint32(rate)
 }
 
-// Is reports whether two codecs are the same, whatever their numbers.
-func (c Codec) Is(other Codec) bool {
-	if c.Type == other.Type && (c.Type <= lastStatic || c.Name == other.Name) {
-		return true // Ends spell static types in many ways, such as G729a.
-	}
-	return strings.EqualFold(c.Format(), other.Format())
-}
-
-// Voice is false for the payloads that only accompany speech: DTMF (RFC 4733) and comfort noise.
-func (c Codec) Voice() bool { return !c.named("telephone-event") && !c.named("CN") }
-
-func (c Codec) named(name string) bool {
-	own, _, _ := strings.Cut(c.Format(), "/")
-	return strings.EqualFold(own, name)
-}
-
 // Codecs are in order of preference. Lists share memory, so none is changed in place.
 type Codecs []Codec
 
@@ -114,11 +98,11 @@ func (list Codecs) Shared(other Codecs) Codecs {
 }
 
 // Understands reports whether a receiver with these codecs can take, unchanged, what a sender that uses sent
-// may send. DTMF and comfort noise that the receiver does not know at all are harmless.
+// may send. Signals such as DTMF that the receiver does not know at all are harmless.
 func (list Codecs) Understands(sent Codecs) bool {
 	for _, codec := range sent {
 		same := func(c Codec) bool { return c.Type == codec.Type && c.Is(codec) }
-		if !slices.ContainsFunc(list, same) && (codec.Voice() || list.Has(codec)) {
+		if !slices.ContainsFunc(list, same) && (codec.role() != signal || list.Has(codec)) {
 			return false
 		}
 	}

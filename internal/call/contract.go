@@ -236,6 +236,9 @@ type Effects struct {
 	Save bool
 	// Deferrable says that the step does nothing but save, if that, so the save of one that follows at once may stand for its own.
 	Deferrable bool
+	// FirstAudio says that the anchors need not wait for the save, since all that is new in them is a caller's first key.
+	// An heir that lacks it asks the caller again.
+	FirstAudio bool
 	// SaveSoon stores it within a second, and nothing waits for that.
 	SaveSoon bool
 	// Count asks for a Counted after the save.

@@ -222,6 +222,12 @@ func (l *Leg) AwaitsAnswer() bool {
 	return !l.Session.Remote.Known() && l.Life.Answered() && !l.Ours && l.Session.Local.Crypto.Suite == ""
 }
 
+// AwaitsKey is the same for a caller that has been offered SRTP by SDES. No audio passes until its answer has come.
+func (l *Leg) AwaitsKey() bool {
+	local := &l.Session.Local
+	return !l.Session.Remote.Known() && l.Unconfirmed() && local.Crypto.Suite != "" && local.WebRTC == nil
+}
+
 // Described reports whether the end's audio has somewhere to go.
 func (l *Leg) Described() bool { return l.Session.Remote.Known() || l.AwaitsAnswer() }
 

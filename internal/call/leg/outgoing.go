@@ -119,9 +119,9 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 			codecs = codecs.WithRenumbered(PlayerOffer.Keypad())
 		}
 	}
-	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered) {
+	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered || s.Place.Emergency) {
 		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
-		// And a callee that accepts SRTP need not offer it.
+		// A callee that accepts SRTP need not offer it. And an emergency service is not to wait for the save before its ACK.
 		codecs = sdp.Common
 	}
 	if o.Recordable {

@@ -119,8 +119,13 @@ type step struct {
 
 // apply is the one place that holds to "store first, then send".
 func (o *Owner) apply(st step) {
+	if o.halt(st) {
+		return
+	}
+	if st.effects.FirstAudio && st.effects.Notes == nil { // A recording that begins now is stored first.
+		o.syncAnchors(st.call, st.anchors)
+	}
 	switch {
-	case o.halt(st):
 	case st.saves && st.call.admitted() && (st.effects.Deferrable && st.call.hasMessage() || o.sharesSave(st)):
 		o.apply(o.stepOn(st))
 	case st.saves && st.effects.Done:

@@ -130,7 +130,9 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 		if e.left() > over && e.Cause == trace.RemoteBye && e.party.stream == nil && !e.transferredIn(record) {
 			earliest = max(earliest, over) // It could be asked before our BYE.
 		}
-		from, to = append(from, earliest), append(to, legs[i].to)
+		if !j.lostRace(e, ends) {
+			from, to = append(from, earliest), append(to, legs[i].to)
+		}
 	}
 	call = span{secondLast(from), secondLast(to)}
 	for i, e := range ends {
@@ -143,6 +145,11 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 		}
 	}
 	return call, legs
+}
+
+// lostRace reports whether a callee answered after another had the call. However long it then stayed, the call did not last for it.
+func (j *judge) lostRace(e *end, ends []*end) bool {
+	return !e.Caller && j.wasCancelled(e) && !j.bridged(e) && slices.ContainsFunc(ends, func(other *end) bool { return !other.Caller && j.bridged(other) })
 }
 
 // wasCancelled reports whether a callee was sent CANCEL before it left.

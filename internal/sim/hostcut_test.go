@@ -44,3 +44,47 @@ func TestAServerThatIsCutFromOneCarrierGivesUpItsAudio(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatBeginsInACutOfAudioGetsItAtAnotherServer(t *testing.T) {
+	tell(t, func(s *stage) {
+		s.moveAlice(false)
+		s.world.faults.hostCut = hostCut{s.world.routes[s.alice.server.Addr()].node, s.carrier.address.Addr(), audioIn | audioOut}
+		alice := s.dial(s.alice, outside)
+		carrier := s.mustRing(alice, s.carrier)
+		carrier.Answer()
+		s.connected(alice)
+		s.talkFor(6*time.Second, 3*time.Second, alice, carrier)
+		s.hangUp(alice, carrier)
+	})
+}
+
+func TestACarrierThatIsGoneForAllServersMovesNothing(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 10 * time.Second}, func(s *stage, gone time.Duration) {
+		s.moveAlice(true)
+		alice, carrier := s.call(s.alice, outside, s.carrier)
+		anchor, server := carrier.anchor, s.nodeOf(carrier)
+		s.pause(3 * time.Second)
+		s.world.faults.unplugged = s.carrier
+		s.pause(gone)
+		s.world.faults.unplugged = nil
+		if s.talkFor(8*time.Second, 0, alice, carrier); carrier.anchor != anchor || s.nodeOf(carrier) != server {
+			s.broken("its audio has moved to %v at %v", carrier.anchor, s.nodeOf(carrier).name)
+		}
+		s.hangUp(alice, carrier)
+	})
+}
+
+func TestAMutedCarrierIsMovedOnlyOnce(t *testing.T) {
+	tell(t, func(s *stage) {
+		alice, carrier := s.call(s.alice, outside, s.carrier)
+		s.pause(3 * time.Second)
+		carrier.muted, carrier.mutedAt = true, s.world.now
+		s.pause(5 * time.Second)
+		anchor := carrier.anchor
+		if s.talkFor(time.Minute, 0, alice, carrier); carrier.anchor != anchor {
+			s.broken("it was moved again")
+		}
+		carrier.muted = false
+		s.hangUp(alice, carrier)
+	})
+}

@@ -8,6 +8,6 @@
 
 **Cause.** A gap in [the first fix](trunks-moved-trunk-leaves-calls-silent.md). The leg asked for an anchor at the trunk's address, which was still the lost one, and the owner fell back on its own.
 
-**Fix.** The owner puts every choice through `View.AnchorFor`, after its fallbacks. That passes over a server which is known to miss the carrier, unless no other is left. An anchor that exists still does not move when its server is found to be cut.
+**Fix.** The owner puts every choice through `View.AnchorFor`, after its fallbacks. That passes over a server which is known to miss the carrier, unless no other is left. An anchor that exists [moves too](trunks-cut-server-keeps-carriers-audio.md).
 
 **Test.** `TestACarriersAnchorAvoidsAServerThatMissesItWhereverItsTrunkIs` and `test/repro/trunks-takeover-anchors-carrier-at-missed-server`

@@ -1,0 +1,45 @@
+# A server that is cut from one carrier
+
+## The problem
+
+A carrier's audio is anchored at the server of the call's phone, so every server depends on its own way to every carrier. Only the trunk's server watched that way.
+The aim was to have the audio back within 5 s. [The script](../test/repro/trunks-cut-server-keeps-carriers-audio) makes four cuts at once in a cluster of three, with one call each. These are the longest silences in ms, from one run each:
+
+| The cut | b9838188 | Floating addresses | Fixed addresses |
+|---|---|---|---|
+| All packets, at a server that does not have the trunk | over 15,000 | 2,019 | 2,454 |
+| Only those towards the carrier | over 15,000 | 2,655 | 2,694 |
+| Only audio | over 15,000 | 2,039 | 2,447 |
+| All packets, at the trunk's server | over 15,000 | 2,261 | 2,060 |
+
+## How to find it
+
+Neither detector does alone.
+
+- **Probes** find a wrong route, which loses only what we send: the carrier's audio still arrives, and no anchor has anything to report. They also find the cut at the trunk's own server, where no re-INVITE could get out. They cannot find a firewall that passes SIP.
+- **Silence** finds that. An earlier attempt asked for three ends that stop together, and so missed a server with one or two calls. But one end that stops looks the same as one that is muted, and RTCP comes too seldom to tell. So the call simply tries another server. The move is a drain's, which keeps the old anchor until the end accepts, so a wrong guess costs one re-INVITE.
+
+Three things keep wrong guesses rare. Any audio from the same host at the same address rules a cut out, which settles it on a busy server. An end that has sent comfort noise or marked a talkspurt is given 10 s. And an end is not tried again until it has been heard.
+
+## What to move
+
+| Option | Verdict |
+|---|---|
+| Give up all the server's addresses. | It needs no re-INVITE, but one tenant's carrier could then empty server after server. Rejected. |
+| Move the trunk to another address. | A carrier sends its calls to the address that it knows. So this is only for addresses that cannot move, as before. |
+| Give up the trunk's address alone, and re-INVITE the other calls. | Chosen. |
+| Let one call's successful move mark the server for the whole cluster. | A muted caller who speaks just then would move the trunk. So only the call's owner remembers it, for a minute. |
+
+## When a carrier returns
+
+All servers doubt a carrier that is down, and when it returns one of them is answered first. The old rule waited 5 s for the others, which is the whole budget. A connection's next try comes at most as long after as it has been silent. So the wait is now as long as the silence had been, and at most 5 s.
+
+Acting sooner means that a cut of 3 s can cost a server its only address, without which it cannot ask whether the cut is over. It used to wait for a restart. It now pings the carrier, if the cut had stopped pings too, and otherwise tries again after 30 minutes.
+
+## What the simulation showed
+
+The probes changed the order of every run. Seed 70029858 of the harsh plans then failed on the judge's own error: it took a callee that had answered second in a ring group for a party that kept the call alive through a blackout.
+
+## What is left
+
+A cut that loses only the audio towards the carrier, or all packets towards a carrier that answers no probe of this server, is not found. The carrier's RTCP would show it, but only after two reports, which is 10 s.

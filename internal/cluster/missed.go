@@ -29,14 +29,18 @@ func (v *View) AnchorFor(trunk string, usual netip.Addr) netip.Addr {
 	return cmp.Or(v.AnchorAwayFrom(trunk, usual), usual)
 }
 
-// AnchorAwayFrom returns an address of another server for a trunk's carrier, if there is any: one of the trunk's server, else
+// AnchorAwayFrom returns an address for a trunk's carrier on none of the given addresses' servers, if there is any: one of the trunk's server, else
 // of a server that the carrier answers, else of any other that will last.
-func (v *View) AnchorAwayFrom(trunk string, usual netip.Addr) netip.Addr {
+func (v *View) AnchorAwayFrom(trunk string, usual netip.Addr, avoided ...netip.Addr) netip.Addr {
+	avoided = append(slices.Clip(avoided), usual)
+	shuns := func(a Address) bool {
+		return slices.ContainsFunc(avoided, func(ip netip.Addr) bool { return v.Addresses[ip].Holder == a.Holder })
+	}
 	pin := v.Trunks[trunk].IP
 	var beside, proven, sound, other netip.Addr
 	for _, a := range v.SortedAddresses() {
 		switch holder := v.Servers[a.Holder]; {
-		case a.IP.Is6() != usual.Is6(), a.Holder == v.Addresses[usual].Holder, !v.Live(a.Holder), !v.Reachable(a.IP), v.Leaving(a.IP), v.MissedAt(a.IP, trunk):
+		case a.IP.Is6() != usual.Is6(), shuns(a), !v.Live(a.Holder), !v.Reachable(a.IP), v.Leaving(a.IP), v.MissedAt(a.IP, trunk):
 		case a.IP == pin:
 			return pin
 		case a.Holder == v.Addresses[pin].Holder:

@@ -74,15 +74,19 @@ func TestACarrierThatIsGoneForAllServersMovesNothing(t *testing.T) {
 	})
 }
 
-func TestAMutedCarrierIsMovedOnlyOnce(t *testing.T) {
+// The server at which it is tried does not hear it, and nothing shows that while it is muted.
+func TestAMutedCarrierReturnsToWhereItWasHeardAndStaysThere(t *testing.T) {
 	tell(t, func(s *stage) {
+		s.moveAlice(false)
 		alice, carrier := s.call(s.alice, outside, s.carrier)
+		home := s.nodeOf(carrier)
+		s.world.faults.hostCut = hostCut{s.world.routes[s.carrier.server.Addr()].node, s.carrier.address.Addr(), audioIn}
 		s.pause(3 * time.Second)
 		carrier.muted, carrier.mutedAt = true, s.world.now
-		s.pause(5 * time.Second)
+		s.pause(6 * time.Second)
 		anchor := carrier.anchor
-		if s.talkFor(time.Minute, 0, alice, carrier); carrier.anchor != anchor {
-			s.broken("it was moved again")
+		if s.talkFor(time.Minute, 0, alice, carrier); carrier.anchor != anchor || s.nodeOf(carrier) != home {
+			s.broken("it is at %v, and was at %v", carrier.anchor, anchor)
 		}
 		carrier.muted = false
 		s.hangUp(alice, carrier)

@@ -79,7 +79,7 @@ func (a *Audio) Drop() {
 // hold here, since no two anchors use one index of one SSRC.
 func (a *Audio) moveTo(anchor netip.AddrPort) {
 	received := a.Learnt.Received
-	a.trials.due = false
+	a.trials.silenced = false
 	if a.Anchor, a.Onward, a.Learnt = anchor, (netip.AddrPort{}), (media.Learnt{}); received.Stamps.Known && !received.Stamps.Erratic {
 		a.Learnt.Received = received
 	}
@@ -167,7 +167,7 @@ func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 	case a.Anchor.IsValid():
 		if err == nil && a.needsOnward(s) && !s.View.Leaving(anchor.Addr()) && anchor.Addr() != a.Anchor.Addr() {
 			a.Onward, a.allocateAt = anchor, time.Time{}
-			a.trials.begin()
+			a.trials.begin(a.Anchor.Addr(), anchor.Addr())
 			s.Note(Granted)
 		}
 	case err == nil:

@@ -15,7 +15,7 @@ import (
 // missed there. If only audio is cut, nothing tells that from an end that has been muted, except to try another server.
 
 const (
-	// maxTrials bounds the moves of one end on the word of its silence alone.
+	// maxTrials bounds the silences for which one end is moved.
 	maxTrials = 3
 	// cutNoticed is about how long a server has been cut from a carrier when the view says so.
 	cutNoticed = 4 * time.Second
@@ -23,24 +23,55 @@ const (
 
 // trials are a carrier's moves to find out whether it is silent or its server is cut from it. A new owner may begin afresh.
 type trials struct {
-	due bool
-	// made counts them, and inVain says that no audio has come since the last.
-	made   int
-	inVain bool
+	silenced bool
+	made     int
+	// left are the addresses at which it was silent, the last inVain of them since it was last heard.
+	left   []netip.Addr
+	inVain int
+	// home is where it was last heard. It returns there if the trial shows nothing, since the other server may be the deaf one.
+	home netip.Addr
+	over bool // It has returned.
 }
 
 // report takes one of the end's present anchor. An end that has never been heard is tried only while another is, since
 // some calls have no audio at all.
 func (t *trials) report(s Side, r *media.Report) {
-	t.inVain = t.inVain && r.Packets == 0
+	if r.Packets > 0 {
+		t.inVain, t.home, t.over = 0, r.Anchor.Addr(), false
+	}
 	heard := slices.ContainsFunc(s.Call.Legs(), func(l *Leg) bool { return l.Audio.Learnt.Source.IsValid() })
-	t.due = min(r.Silenced, r.Listened) >= media.SilencedAfter && heard && t.made < maxTrials && (!t.inVain || s.Call.Status().Emergency)
+	t.silenced = min(r.Silenced, r.Listened) >= media.SilencedAfter && (heard || t.home.IsValid())
 }
 
-func (t *trials) begin() {
-	if t.due {
-		*t = trials{made: t.made + 1, inVain: true}
+// next returns where an end that is silent at the given address should go, if anywhere. An emergency call tries two servers.
+func (t *trials) next(s Side, at netip.Addr) netip.Addr {
+	var away netip.Addr
+	switch {
+	case !t.silenced || t.over:
+		return away
+	case t.inVain == 0 && t.made < maxTrials, t.inVain == 1 && s.Call.Status().Emergency:
+		away = s.View.AnchorAwayFrom(s.Trunk, at, t.left...)
 	}
+	if !away.IsValid() && t.inVain > 0 && t.home != at && s.View.Reachable(t.home) && !s.View.Leaving(t.home) && !s.missedAt(t.home) {
+		return t.home
+	}
+	return away
+}
+
+// begin notes that a silent end is being offered another address.
+func (t *trials) begin(from, to netip.Addr) {
+	switch {
+	case !t.silenced:
+	case t.inVain > 0 && to == t.home:
+		t.left, t.over = t.left[:len(t.left)-t.inVain], true
+		t.inVain = 0
+	default:
+		if t.inVain == 0 {
+			t.made++
+		}
+		t.left, t.inVain = append(t.left, from), t.inVain+1
+	}
+	t.silenced = false
 }
 
 // awaited reports whether the end is a carrier that should be sending audio.
@@ -54,12 +85,14 @@ func (s Side) missedAt(ip netip.Addr) bool {
 
 // refuge returns the address to which a carrier's anchor should move, if there is one. The end must be within reach to be told.
 func (a *Audio) refuge(s Side) netip.Addr {
-	at := a.Anchor.Addr()
-	tries := a.trials.due && s.View.Level >= level.Four && s.awaited() && s.Out == nil && s.Life.Touch() == liveness.InTouch
-	if !tries && !s.missedAt(at) || s.missedAt(s.Path.Flow.Local.Addr()) {
-		return netip.Addr{}
+	switch at := a.Anchor.Addr(); {
+	case s.missedAt(s.Path.Flow.Local.Addr()):
+	case s.missedAt(at):
+		return s.View.AnchorAwayFrom(s.Trunk, at)
+	case s.View.Level >= level.Four && s.awaited() && s.Out == nil && s.Life.Touch() == liveness.InTouch:
+		return a.trials.next(s, at)
 	}
-	return s.View.AnchorAwayFrom(s.Trunk, at)
+	return netip.Addr{}
 }
 
 // cutFromCarrier reports whether the leg's signalling must leave its address for its trunk's.

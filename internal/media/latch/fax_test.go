@@ -100,7 +100,7 @@ func TestWholeUDPTLIsNotTakenForTheAudioWhoseSSRCItHas(t *testing.T) {
 	for name, recovery := range map[string]string{"nothing": "\x00\x00", "redundancy": "\x00\x02\x01a\x02bc", "FEC": "\x80\x01\x03\x01\x02ab"} {
 		l := faxingAt(4000)
 		l.latch(audioPort, stream{}.after(lastAudio))
-		if page := append(training(40_000)[:3+38], recovery...); !l.passes(audioPort, page, 0) {
+		if !l.passes(audioPort, append(training(40_000)[:3+38], recovery...), 0) {
 			t.Errorf("a packet with %s is dropped", name)
 		}
 		for sequence := range uint16(1<<16 - 1) {

@@ -68,7 +68,7 @@ func TestAServerWithoutAnAddressTrustsAPingOnlyIfTheCutStoppedThose(t *testing.T
 		o.cutCarrier(true)
 		pings = !stopsPings
 		o.loop.Advance(5 * time.Second)
-		o.Reach.Addresses, o.Entry.LostTrunks, o.Entry.GaveUpAt = homeless{}, []string{""}, o.loop.Now()
+		o.Addresses, o.Entry.LostTrunks, o.Entry.GaveUpAt = homeless{}, []string{""}, o.loop.Now()
 		for _, c := range []struct {
 			wait time.Duration
 			lost bool

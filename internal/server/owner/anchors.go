@@ -149,7 +149,7 @@ func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, trie
 	if !suits(ip) {
 		ip = o.Addresses.Home(wanted.IPv6)
 	}
-	ip = o.anchorFor(wanted.Trunk, ip)
+	ip = o.anchorFor(wanted, ip)
 	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
 		last, open := c.takeAllocation(ticket)
 		if !open {

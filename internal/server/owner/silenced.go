@@ -41,9 +41,10 @@ func (o *Owner) noteSilenced(c *hosted, a *anchor, report *media.Report) {
 }
 
 // anchorFor returns the address for a new anchor of a trunk's carrier.
-func (o *Owner) anchorFor(trunk string, usual netip.Addr) netip.Addr {
+func (o *Owner) anchorFor(wanted call.Allocation, usual netip.Addr) netip.Addr {
+	trunk := wanted.Trunk
 	deaf := func(ip netip.Addr) bool { return o.deaf[deafServer{o.View.Addresses[ip].Holder, trunk}].After(o.Now()) }
-	if deaf(usual) {
+	if deaf(usual) && wanted.Near != usual { // A leg that names an address has tried the others itself.
 		if other := o.View.AnchorAwayFrom(trunk, usual); other.IsValid() && !deaf(other) {
 			return other
 		}

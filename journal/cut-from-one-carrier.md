@@ -19,7 +19,7 @@ Neither detector does alone.
 - **Probes** find a wrong route, which loses only what we send: the carrier's audio still arrives, and no anchor has anything to report. They also find the cut at the trunk's own server, where no re-INVITE could get out. They cannot find a firewall that passes SIP.
 - **Silence** finds that. An earlier attempt asked for three ends that stop together, and so missed a server with one or two calls. But one end that stops looks the same as one that is muted, and RTCP comes too seldom to tell. So the call simply tries another server. The move is a drain's, which keeps the old anchor until the end accepts, so a wrong guess costs no audio.
 
-Three things keep wrong guesses rare. Any audio from the same host at the same address rules a cut out, which settles it on a busy server. An end that has sent comfort noise or marked a talkspurt is given 10 s. And an end is not tried again until it has been heard.
+Three things keep wrong guesses rare. Any audio from the same host at the same address rules a cut out, which settles it on a busy server. An end that has sent comfort noise or marked a talkspurt is given 10 s, and so is a young one of the same trunk. And an end is not tried again until it has been heard.
 
 The first version left a muted end at the server where it had been tried. If that was the deaf one, a healthy call was silent for good once its caller spoke. So an end that is silent at both returns to where it was last heard.
 

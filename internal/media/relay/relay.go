@@ -102,10 +102,12 @@ type Relay struct {
 	taken     busyPorts // Not free.
 	// speakers holds the streams that each port last had, long after its anchors are gone.
 	speakers engine.Table[latch.Speakers]
-	lineup   lineup
-	unopened []*anchor // Reserved on a held address, with the port still to be opened.
-	playing  map[*anchor]struct{}
-	cued     chan struct{} // Says that playing may no longer be empty.
+	// pausingUntil has the trunks that suppress silence. Only the sweep uses it.
+	pausingUntil map[string]time.Duration
+	lineup       lineup
+	unopened     []*anchor // Reserved on a held address, with the port still to be opened.
+	playing      map[*anchor]struct{}
+	cued         chan struct{} // Says that playing may no longer be empty.
 }
 
 var _ media.Relay = (*Relay)(nil)

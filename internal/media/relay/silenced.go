@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	// A stream has broken off if it had run for steadyFor, and its end is not known to pause. Of ends that do pause,
 	// togetherEnds must stop within togetherTime, or else all be silent for longPause.
 	steadyFor, togetherEnds, togetherTime, longPause = time.Second, 3, 100 * time.Millisecond, 10 * time.Second
+
+	// An end is taken to pause if another of its trunk has within habitFor, unless it has talked for longer than longSpurt.
+	habitFor, longSpurt = 10 * time.Minute, 15 * time.Second
 
 	comfortNoise = 13 // The payload type (RFC 3389).
 )
@@ -47,13 +51,21 @@ type pathAnchor struct {
 
 // findSilenced is a part of each sweep.
 func (r *Relay) findSilenced(now time.Duration) {
+	if r.pausingUntil == nil {
+		r.pausingUntil = map[string]time.Duration{}
+	}
+	maps.DeleteFunc(r.pausingUntil, func(_ string, until time.Duration) bool { return until < now })
 	paths := map[carrierPath][]pathAnchor{}
 	for a := range r.anchors.All() {
 		a.mu.Lock()
 		if source, _ := a.latch.Source(); a.state == installed && a.spec.Carrier && !a.orders.direct {
 			path := carrierPath{cmp.Or(source, a.spec.Remote).Addr(), a.at.Addr()}
 			steady := a.spec.Awaited && a.heard > a.awaited.since && a.heard-a.awaited.runFrom >= steadyFor && a.awaited.runFrom != 0
-			paths[path] = append(paths[path], pathAnchor{a, a.heard, a.awaited.since, steady, a.awaited.pauses})
+			if a.awaited.pauses {
+				r.pausingUntil[a.spec.Trunk] = now + habitFor
+			}
+			pausing := a.awaited.pauses || r.pausingUntil[a.spec.Trunk] > 0 && a.heard-a.awaited.runFrom < longSpurt
+			paths[path] = append(paths[path], pathAnchor{a, a.heard, a.awaited.since, steady, pausing})
 		}
 		a.mu.Unlock()
 	}

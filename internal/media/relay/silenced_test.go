@@ -28,6 +28,8 @@ func TestACarriersHostIsSilencedOnlyIfItsAudioBreaksOffAsInACut(t *testing.T) {
 		"another end of the host talks on":  {[]talker{steady, {spurts: []float64{0, 30}}}, 0},
 		"an end of another host talks on":   {[]talker{steady, {host: 1, spurts: []float64{0, 30}}}, 12},
 		"an end that suppresses silence":    {[]talker{pausing}, 20},
+		"another of its trunk does":         {[]talker{steady, {host: 1, spurts: []float64{0, 2, 3, 30}, marks: true}}, 20},
+		"but it has talked for long":        {[]talker{{spurts: []float64{0, 20}}, {host: 1, spurts: []float64{0, 2, 3, 30}, marks: true}}, 22},
 		"three of those that stop together": {[]talker{pausing, pausing, pausing}, 12},
 		"an end that only keeps alive":      {[]talker{{spurts: []float64{0, .1, 5, 5.1, 10, 10.1, 15, 15.1, 20, 20.1, 25, 25.1}}}, 0},
 	} {

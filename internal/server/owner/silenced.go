@@ -14,7 +14,7 @@ import (
 
 // A carrier that was silent at one server, and is heard at another within heardWithin, shows that the first gets none of its
 // audio. That is spared the trunk's new calls for avoidFor, after which one tries it again.
-const heardWithin, avoidFor = 2 * time.Second, time.Minute
+const heardWithin, avoidFor = 600 * time.Millisecond, time.Minute
 
 // deafServer is one that does not hear a trunk's carrier.
 type deafServer struct {
@@ -34,7 +34,7 @@ func (o *Owner) noteSilenced(c *hosted, a *anchor, report *media.Report) {
 	case report.Silenced > 0:
 		c.silenced = silenced{here, o.Now()}
 	case report.Flowing() && here.trunk == last.trunk && here.server != last.server && o.Now().Sub(last.at) < heardWithin:
-		o.Log.Warn("a carrier's audio did not reach a server, and reaches another; check its firewall and routes", "trunk", last.trunk, "server", o.View.Servers[last.server].Name)
+		o.Log.Info("a carrier that was silent at a server is heard at another; if that repeats, check the server's firewall", "trunk", last.trunk, "server", o.View.Servers[last.server].Name)
 		maps.DeleteFunc(o.deaf, func(_ deafServer, until time.Time) bool { return until.Before(o.Now()) })
 		o.deaf[last.deafServer], c.silenced = o.Now().Add(avoidFor), silenced{}
 	}

@@ -21,6 +21,8 @@ Neither detector does alone.
 
 Three things keep wrong guesses rare. Any audio from the same host at the same address rules a cut out, which settles it on a busy server. An end that has sent comfort noise or marked a talkspurt is given 10 s, and so is a young one of the same trunk. And an end is not tried again until it has been heard.
 
+With every lab carrier suppressing silence, `small-server-loss` passed, but 19 moves seemed to help because a pause ended just then. The habit of the trunk, and 0.6 s in place of 2 s for the audio to come, made that 5. They were not measured apart.
+
 The first version left a muted end at the server where it had been tried. If that was the deaf one, a healthy call was silent for good once its caller spoke. So an end that is silent at both returns to where it was last heard.
 
 ## What to move

@@ -16,4 +16,4 @@
 
 **What was rejected.** Counting the range in a second index would read every tenant's records for one tenant's page. Asking another member would not help a sole one.
 
-**What is left.** A page that the disk has taken back whole to an earlier state still adds up. So may one that SQLite has rebuilt since the damage. Only the daily check finds those.
+A page that the disk has taken back whole still adds up, and so may one that SQLite has rebuilt since the damage. [Counts find those](store-stale-index-page-drops-records.md).

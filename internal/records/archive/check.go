@@ -73,6 +73,11 @@ func (d *database) verify(ctx context.Context, between func(time.Duration) error
 	} else if verdict != "ok" {
 		return fmt.Errorf("%w: %q", errDamaged, verdict)
 	}
+	for _, x := range tallied {
+		if err := x.checkTally(ctx, d.checker, nil, nil); err != nil {
+			return err
+		}
+	}
 	for from := int64(math.MinInt64); ; {
 		began := time.Now()
 		last, err := d.verifyAfter(ctx, from)

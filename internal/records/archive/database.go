@@ -173,7 +173,7 @@ func (d *database) prepare(ctx context.Context) (file label, err error) {
 	if err := d.checkJournal(ctx); err != nil {
 		return file, err
 	}
-	if _, err := d.writer.ExecContext(ctx, schema); err != nil {
+	if _, err := d.writer.ExecContext(ctx, schema+";"+tallySchema()); err != nil {
 		return file, err
 	}
 	found := d.writer.QueryRowContext(ctx, `SELECT fork, rev, (SELECT id FROM cluster) FROM holding`)

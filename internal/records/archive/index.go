@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,24 +13,25 @@ type index struct {
 	table, name, columns string
 	// sound is a condition that holds for an undamaged entry i.
 	sound string
+	tally tally // Zero for one that is never read by range.
 }
 
 // key has a value for each column of an index.
 type key []any
 
 var (
-	byID     = indexOfRecords("sqlite_autoindex_records_1", "id", "i.id")
-	bySerial = indexOfRecords("by_rev", "rev, id", "i.rev, i.id")
-	byEnd    = indexOfRecords("by_end", "ended, id", "i.ended, i.id")
-	byTenant = indexOfRecords("by_tenant", "tenant, ended, id", "i.tenant, i.ended, i.id")
+	byID     = indexOfRecords("sqlite_autoindex_records_1", "id", "i.id", tally{})
+	bySerial = indexOfRecords("by_rev", "rev, id", "i.rev, i.id", tally{"rev", serialBits, false})
+	byEnd    = indexOfRecords("by_end", "ended, id", "i.ended, i.id", tally{"ended", endBits, false})
+	byTenant = indexOfRecords("by_tenant", "tenant, ended, id", "i.tenant, i.ended, i.id", tally{"ended", endBits, true})
 
 	byReachedTenant = index{"reached", "reached_by_tenant", "tenant, ended, id", `
 		EXISTS (SELECT 1 FROM reached WHERE ended = i.ended AND id = i.id AND +tenant = i.tenant) AND
-		EXISTS (SELECT 1 FROM records INDEXED BY sqlite_autoindex_records_1 WHERE id = i.id AND ended = i.ended)`}
+		EXISTS (SELECT 1 FROM records INDEXED BY sqlite_autoindex_records_1 WHERE id = i.id AND ended = i.ended)`, tally{"ended", endBits, true}}
 )
 
-func indexOfRecords(name, columns, entry string) index {
-	return index{"records", name, columns, "EXISTS (SELECT 1 FROM records NOT INDEXED WHERE rowid = i.rowid AND (" + columns + ") = (" + entry + "))"}
+func indexOfRecords(name, columns, entry string, counted tally) index {
+	return index{"records", name, columns, "EXISTS (SELECT 1 FROM records NOT INDEXED WHERE rowid = i.rowid AND (" + columns + ") = (" + entry + "))", counted}
 }
 
 // checkRange fails if an entry from low to high, or next to them, is damaged or missing. A scan passes over an entry whose damaged key is
@@ -47,7 +49,7 @@ func (d *database) checkRange(ctx context.Context, x index, low, high key) (err 
 	if err := d.reader.QueryRowContext(ctx, "SELECT "+up+" AND "+down, slices.Concat(low, high)...).Scan(&sound); err != nil {
 		return err
 	} else if sound {
-		return d.checkPages(ctx, x, low, high)
+		return cmp.Or(d.checkPages(ctx, x, low, high), x.checkTally(ctx, d.reader, low, high))
 	}
 	return fmt.Errorf("%w: the index %s disagrees with the records", errDamaged, x.name)
 }

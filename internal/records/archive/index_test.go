@@ -145,3 +145,52 @@ func TestASoundIndexPassesWhateverWasAddedAndDeleted(t *testing.T) {
 		nettest.Must(t, errors.Join(err, db.checkRange(t.Context(), byID, key{""}, key{"z"}), db.checkRange(t.Context(), byEnd, key{0, ""}, key{1 << 60, ""})))
 	}
 }
+
+func TestAPageThatTheDiskTookBackGivesAnErrorOrTheRightRecords(t *testing.T) {
+	const count, perPage = 300, 200
+	path, before, _ := indexed(t, count)
+	db, err := openDatabase(path)
+	nettest.Must(t, err)
+	record := records.Record{ID: "late", Tenant: "acme", EndedAt: time.Unix(1e9+count/2, 0), Reached: []records.Reached{{Tenant: "beta"}}}
+	nettest.Must(t, db.add(t.Context(), []row{{Place: place{Serial: count + 1}, Body: codec.Encode(record)}}, holding{Serial: count + 1}))
+	nettest.Must(t, db.close())
+	file, err := os.ReadFile(path)
+	nettest.Must(t, err)
+	want, noticed := readings(t, path, count, perPage), 0
+	for at := pageBytes; at < len(before); at += pageBytes {
+		if bytes.Equal(before[at:][:pageBytes], file[at:][:pageBytes]) {
+			continue
+		}
+		nettest.Must(t, os.WriteFile(path, slices.Concat(file[:at], before[at:][:pageBytes], file[at+pageBytes:]), 0o600))
+		for kind, got := range readings(t, path, count, perPage) {
+			if got == nil {
+				noticed++
+			} else if !slices.EqualFunc(got, want[kind], bytes.Equal) {
+				t.Errorf("with the page at %d taken back, reading %d gives %d records, and %d are stored", at, kind, len(got), len(want[kind]))
+			}
+		}
+	}
+	if noticed == 0 {
+		t.Error("no reading noticed damage")
+	}
+}
+
+func TestCountsBeginInAnOlderFileAndFollowEveryChange(t *testing.T) {
+	path, _, _ := indexed(t, 100)
+	db, err := openDatabase(path)
+	nettest.Must(t, err)
+	defer func() { nettest.Must(t, db.close()) }()
+	_, err = db.change(t.Context(), `DELETE FROM tallies`)
+	nettest.Must(t, err)
+	record := records.Record{ID: "late", Tenant: "acme", EndedAt: time.Unix(1e9+50, 0), Reached: []records.Reached{{Tenant: "beta"}}}
+	nettest.Must(t, db.add(t.Context(), []row{{Place: place{Serial: 102}, Body: codec.Encode(record)}}, holding{Serial: 102}))
+	_, orphaning := db.orphan(t.Context(), 80, 100)
+	_, expiring := db.expire(t.Context(), time.Unix(1e9+60, 0), 200, nil, 100)
+	nettest.Must(t, errors.Join(orphaning, expiring, db.verify(t.Context(), func(time.Duration) error { return nil })))
+	_, err = db.change(t.Context(), `DELETE FROM records`)
+	var left int
+	nettest.Must(t, errors.Join(err, db.reader.QueryRowContext(t.Context(), `SELECT count(*) FROM tallies`).Scan(&left)))
+	if left != 0 {
+		t.Errorf("%d counts outlast their records", left)
+	}
+}

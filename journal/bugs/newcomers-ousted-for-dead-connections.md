@@ -9,6 +9,8 @@
 - Once strangers take half of the free room, idle phones get a TCP keep-alive, at most every 25 s. A rebooted phone answers it with a reset. One that says nothing for 3 s is the first to give way, but only at the limit, and never after an outage of ours.
 - While connections wait for their handshakes, the newest is refused and the oldest goes on. The oldest still gives way after 20 s, or if its source has more strangers than the newcomer's, so one host cannot shut the rest out.
 
+**Runs.** In one run each of `stress-storm` on ten cores, b9838188 failed with 5,560 early reconnections, and the fix passed with none. The two changes were not run apart.
+
 **Not chosen.** Leaving newcomers in the kernel's queue would reset nobody, but a carrier's connection or an emergency call would wait behind them.
 
 **Test.** `TestADeadConnectionGivesWayBeforeANewcomer` and `TestInACrowdOnlyAnotherSourcesExcessOustsAPhoneThatIsRegistering`.

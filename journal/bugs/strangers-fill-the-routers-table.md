@@ -25,4 +25,14 @@
 
 The proof needs no level. A build of level 3 reads a tag only up to its first dash, and otherwise stores and compares it whole.
 
-**Test.** `TestStrangersCostNoCallItsMessage`.
+**Runs.** Each is one run of `stress-flood-loss` on ten cores of a busy machine. Here the store had a leader again so soon that 30,000 a second did not show the bug, so the flood was doubled.
+
+| Flood to each of two servers | b9838188 | With the fix |
+|---|---|---|
+| 30,000 BYEs a second | Passes; 99% of set-ups within 482 ms | Passes; 332 ms |
+| 60,000 asked for | Loses a saved call, with about 26,000 a second sent; 1,262 ms | Passes, with about 54,000 sent; 306 ms |
+| 30,000 of BYE, INVITE, CANCEL, INFO, ACK, REFER and 200 | Not run | Passes; 351 ms |
+
+On four cores, which sent about 21,000 BYEs a second, both builds passed. The mixed flood's run there was void, since the lab ran 1.3 s late.
+
+**Test.** `TestStrangersCostNoCallItsMessage` and `test/repro/strangers-fill-the-routers-table`.

@@ -119,10 +119,10 @@ func (a *alarm) settle(s *step) (over bool) {
 			}
 		}
 	}
-	if !s.Now.Before(a.Until) {
+	if !s.TakenUntil().Before(a.Until) {
 		a.Desks, a.Until = nil, a.Alert.At.Add(AlertTime)
 	}
-	return len(a.Desks) == 0 && !a.Webhook || !s.Now.Before(a.Until)
+	return len(a.Desks) == 0 && !a.Webhook || !s.TakenUntil().Before(a.Until)
 }
 
 // located tells those of a desk's devices that are awake, and wakes the others.

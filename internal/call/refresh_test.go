@@ -86,7 +86,7 @@ func TestARefreshDoesNotWaitForItsCarriersTurn(t *testing.T) {
 }
 
 func TestAProxysPassingFailureEndsNoSilentCall(t *testing.T) {
-	for _, status := range []int{502, 504} {
+	for _, status := range []int{408, 502, 504} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
 			scripted(t, func(w *world) {
 				carrier := w.carrier("first")

@@ -46,7 +46,7 @@ func (s *step) settleWatch() {
 	if watch == nil {
 		return
 	}
-	if s.NoteIf(watch.Expire(s.Now), leg.Learnt); len(watch.Watchers) > 0 && s.mayBeWatched(s.leg(watch.Agent)) {
+	if s.NoteIf(watch.Expire(s.TakenUntil()), leg.Learnt); len(watch.Watchers) > 0 && s.mayBeWatched(s.leg(watch.Agent)) {
 		return
 	}
 	s.endWatch("")

@@ -37,7 +37,7 @@ func (d *dialler) keepVigil(s *step) {
 			d.passEarlyMedia(s, l)
 		}
 		v.Overdue = txn.Expired(&v.Until, s.Now) || v.Overdue
-		if !txn.Expired(&v.Round, s.Now) {
+		if !txn.Expired(&v.Round, s.TakenUntil()) {
 			continue
 		}
 		v.Round = s.Now.Add(vigilRound)

@@ -397,7 +397,7 @@ func (in *Incoming) timedOut(s Side) {
 	s.In = nil
 	described := s.Session.Remote.Known()
 	excused := described && in.Connection == Intact && in.AckInDoubt && s.Life.Confirmed()
-	if in.Accepted() && s.State == Up && (!described && !s.AwaitsAnswer() || !excused && !s.Life.Audible(s.Now)) {
+	if in.Accepted() && s.State == Up && (!described && !s.AwaitsAnswer() || !excused && !s.Life.Audible(s.TakenUntil())) {
 		s.Presence().vanish()
 	}
 }

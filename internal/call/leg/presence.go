@@ -36,7 +36,7 @@ func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
 	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
 	s.Life.AllowPulses(!sparing && !s.Faxing() && (s.Trunk == "" || s.State == Up && s.Life.Silent() && s.Trunks.MayPulse(s.Trunk, s.LocalTag, s.Now)))
-	if s.Life.Tick(s.Now); txn.Due(s.Life.GoneAt(), s.TakenUntil()) {
+	if s.Life.Tick(s.TakenUntil()); txn.Due(s.Life.GoneAt(), s.TakenUntil()) {
 		if s.Life.Spoke(); s.State == Up { // One that stays has its time anew.
 			s.unanswered()
 		}
@@ -163,8 +163,8 @@ func (s Presence) reinviteOnce() {
 
 func (s Presence) tickSession() {
 	switch {
-	case s.State != Up || !s.Timer.Expired(s.Now):
-	case s.Timer.Ours || s.Life.Audible(s.Now):
+	case s.State != Up || !s.Timer.Ours && s.putsOff(s.Timer.Due) || !s.Timer.Expired(s.Now):
+	case s.Timer.Ours || s.Life.Audible(s.TakenUntil()):
 		// An end whose audio flows may have sent its refresh to a server that died, so it is asked.
 		s.Reinvite.Hurry()
 	default:
@@ -174,7 +174,7 @@ func (s Presence) tickSession() {
 
 // unanswered handles a request of ours that timed out, and reports whether the end stays in the call.
 func (s Presence) unanswered() bool {
-	quiet := s.Now.Sub(s.Life.Known())
+	quiet := s.TakenUntil().Sub(s.Life.Known())
 	stays := quiet < liveness.AudibleFor || s.Path.Lost() && s.IsPhone() && quiet < path.ReconnectTime
 	if !stays {
 		s.vanish()
@@ -185,7 +185,7 @@ func (s Presence) unanswered() bool {
 // unreached is unanswered for a re-INVITE that a proxy could not pass on, which may be over in a moment
 // (RFC 5057 §5.1). The end has as long as one that leaves a probe unanswered, and never a single try.
 func (s Presence) unreached() bool {
-	return s.Reinvite.Refusals < 2 || s.Now.Sub(s.Life.Known()) < liveness.ProbeAfter+txn.Timeout || s.unanswered()
+	return s.Reinvite.Refusals < 2 || s.TakenUntil().Sub(s.Life.Known()) < liveness.ProbeAfter+txn.Timeout || s.unanswered()
 }
 
 // callerDue returns how long to wait for a caller whose connection failed while its call rings. One that has had its

@@ -219,7 +219,7 @@ func (q *Queue) askByInfo() {
 
 func (q *Queue) tick(s Side) {
 	r := q.head()
-	if r == nil || s.putsOff(r.Expires) {
+	if r == nil || s.putsOff(r.Expires) || r.probes(s.Leg) && s.putsOff(r.Next) {
 		return
 	}
 	switch r.Tick(s.Now) {

@@ -120,7 +120,7 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 	case status == sipgo.StatusCallTransactionDoesNotExists && !out.BeforeAck:
 		s.NeedsBye = false
 		s.Presence().disowned()
-	case (status == sipgo.StatusBadGateway || status == sipgo.StatusGatewayTimeout) && !out.BeforeAck:
+	case (status == sipgo.StatusRequestTimeout || status == sipgo.StatusBadGateway || status == sipgo.StatusGatewayTimeout) && !out.BeforeAck:
 		s.missed(s.Presence().unreached())
 	case dialogFailed(status) && !out.BeforeAck:
 		s.timedOut()

@@ -136,11 +136,11 @@ func (c *call) Step(env *Env, event Event) Effects {
 func (s *step) received(e Received) {
 	l, transferring := s.legOf(e.Message), s.Transfer != nil
 	transfers{s}.heard(l, e)
-	keyless := l != nil && l.AwaitsKey()
+	owed := l != nil && l.OwesAnswer()
 	if taken := l != nil && s.On(l).Inbox().Take(leg.Received(e)); !taken && s.Admitted && (l != nil || !s.GaveAway) {
 		s.Messages = append(s.Messages, Stray(s.View, e.Message, e.Flow)...)
 	}
-	s.out.FirstAudio = keyless && l.State == leg.Up && l.Session.Remote.Known() && s.Script == nil
+	s.out.FirstAudio = owed && l.State == leg.Up && l.Session.Remote.Known() && s.Script == nil
 	if !transferring && s.Transfer != nil && e.Message.CSeq().MethodName == sipgo.REFER {
 		s.referredAt, s.Transfer.Asked = e.At, e.At
 	}

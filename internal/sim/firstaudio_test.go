@@ -27,3 +27,25 @@ func TestAnEmergencyCallWithALateOfferHasAudioBeforeItsAckIsSaved(t *testing.T) 
 		s.hangUpSlowly(caller, service)
 	})
 }
+
+// No packet of the caller shows the anchor where it is, as when it is silent or its audio is not at its signalling's address.
+func TestAPlainLateOfferHasAudioBeforeItsAckIsSaved(t *testing.T) {
+	tell(t, func(s *stage) {
+		link := &stream{party: s.alice, patient: true, port: 40000}
+		s.alice.stream, s.alice.Flows, s.alice.Quirks.LateOffer = link, []ua.Flow{link}, true
+		link.connect()
+		s.pause(time.Second)
+		caller := s.dial(s.alice, bob)
+		callee := s.mustRing(caller, s.bob)
+		caller.muted = true
+		s.pause(time.Second)
+		s.slowDisks(2500 * time.Millisecond)
+		callee.Answer()
+		s.connected(caller)
+		if s.pause(200 * time.Millisecond); !s.hears(caller, callee) {
+			s.broken("the caller does not hear")
+		}
+		caller.muted = false
+		s.hangUpSlowly(caller, callee)
+	})
+}

@@ -222,10 +222,9 @@ func (l *Leg) AwaitsAnswer() bool {
 	return !l.Session.Remote.Known() && l.Life.Answered() && !l.Ours && l.Session.Local.Crypto.Suite == ""
 }
 
-// AwaitsKey is the same for a caller that has been offered SRTP by SDES. No audio passes until its answer has come.
-func (l *Leg) AwaitsKey() bool {
-	local := &l.Session.Local
-	return !l.Session.Remote.Known() && l.Unconfirmed() && local.Crypto.Suite != "" && local.WebRTC == nil
+// OwesAnswer reports whether the end is a caller, other than a browser, whose ACK is to say where its audio is and under which key.
+func (l *Leg) OwesAnswer() bool {
+	return !l.Session.Remote.Known() && l.Unconfirmed() && l.Session.Local.WebRTC == nil
 }
 
 // Described reports whether the end's audio has somewhere to go.

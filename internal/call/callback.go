@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/level"
+	"stayline/internal/call/coding"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
 	"stayline/internal/call/queue"
@@ -42,7 +43,7 @@ func (s *step) callingBack(e CallingBack) {
 // standIn gives a call that nobody has dialled a caller to ring for. Nothing is ever sent to its anchor.
 func (s *step) standIn(shown routing.Party) {
 	s.StandIn, s.LastLeg, s.Begun = &leg.Leg{ID: callerLeg, State: leg.Preparing, Party: shown}, callerLeg, true
-	s.StandIn.Audio.Anchor, s.StandIn.Session.Remote.Codecs = s.Home.IPv4, leg.StandInOffer
+	s.StandIn.Audio.Anchor, s.StandIn.Session.Remote.Codecs = s.Home.IPv4, coding.StandIn
 }
 
 // replaceStandIn makes the leg that has answered the call's caller.

@@ -7,6 +7,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/coding"
 	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/pairing"
@@ -44,7 +45,7 @@ func (s *step) matchCodecs(waiting, target *leg.Leg) pairing.Match {
 	}
 	until := s.Now.Add(JoinTime)
 	for _, l := range []*leg.Leg{waiting, target} {
-		if slices.Equal(l.Session.Tried(s.Now), leg.PlayerOffer) {
+		if slices.Equal(l.Session.Tried(s.Now), coding.Own) {
 			if match := pairing.MatchPlayer(l, s.Now, until); match != pairing.Matched || s.convert(waiting, target) {
 				return match
 			}
@@ -71,7 +72,7 @@ func (d *dialler) offerMore(s *step, l *leg.Leg) bool {
 	if l.Place.Emergency && l.Place.Refusal == sipgo.StatusUnsupportedMediaType {
 		shed = cmp.Or(shed, routing.ShedDocument)
 	}
-	if leg.Playable(s.leg(d.For).Session.Codecs()) == nil || !l.MayBeOfferedMore(s.View) {
+	if coding.Playable(s.leg(d.For).Session.Codecs()) == nil || !l.MayBeOfferedMore(s.View) {
 		return false
 	}
 	if d.Widened = true; l.IsPhone() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/call/coding"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/queue"
 	"stayline/internal/call/routing"
@@ -88,7 +89,7 @@ func (p *scripted) offer(s *step, v *script.Verb) {
 // widenCaller asks a caller once for a common codec. Any failed offer calls for that, since carriers refuse codecs in many ways.
 func (s *step) widenCaller() {
 	if l := s.leg(s.Script.For); s.offering() && l.Deaf() && l.Session.Trial.Codecs == nil {
-		l.Session.Try(leg.PlayerOffer, s.Now, s.Now.Add(JoinTime))
+		l.Session.Try(coding.Own, s.Now, s.Now.Add(JoinTime))
 	}
 }
 

@@ -29,7 +29,7 @@ type DTLS struct {
 }
 
 // isBrowser reports whether the end is to be offered WebRTC.
-func (s Side) isBrowser() bool { return s.Path.Flow.Transport == sip.WSS }
+func (l *Leg) isBrowser() bool { return l.Path.Flow.Transport == sip.WSS }
 
 // webRTC is set from our first description on, since a browser sends its checks before its answer.
 func (l *Leg) webRTC() (w media.WebRTC) {

@@ -3,6 +3,7 @@ package leg
 import (
 	"net/netip"
 
+	"stayline/internal/call/coding"
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
 )
@@ -55,8 +56,8 @@ func (f *Far) waits() bool { return len(f.Offered) > 0 }
 
 // wish returns what the answer to an offer of this end's has to suit.
 func (f *Far) wish(offer sdp.Description) session.Peer {
-	if f.Source == Player && Playable(offer.Codecs) != nil {
-		return session.Peer{Codecs: Playable(offer.Codecs), Ptime: offer.Ptime}
+	if f.Source == Player && coding.Playable(offer.Codecs) != nil {
+		return session.Peer{Codecs: coding.Playable(offer.Codecs), Ptime: offer.Ptime}
 	}
 	return session.Peer{Codecs: f.Session.Wants(), Ptime: f.Session.Remote.Ptime}
 }

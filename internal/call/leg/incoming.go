@@ -7,6 +7,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/coding"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/sdp"
@@ -279,7 +280,7 @@ func (s offers) solicited() sdp.Description {
 		offer.Codecs = offer.Codecs.With(inUse) // The end cannot refuse this offer.
 	}
 	if far := s.far(); far.Answered && !far.Session.RefusesChange && !offer.Codecs.Fax() && offer.WebRTC == nil {
-		offer.Codecs = offer.Codecs.With(far.Session.Named().Shared(PlayerOffer))
+		offer.Codecs = offer.Codecs.With(far.Session.Named().Shared(coding.Own))
 	}
 	return offer
 }

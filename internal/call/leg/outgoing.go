@@ -9,6 +9,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/coding"
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
@@ -108,27 +109,12 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	s.State, s.Out = Ringing, o
 	s.Note(LegsChanged)
 	o.URI, o.Phase, o.SentBy, o.Method, o.Seq = s.Target, Prepared, s.Advertised(s.Path.Flow.Local), sipgo.INVITE, s.Next()
-	codecs := waiting.Session.Remote.Codecs
-	if waiting.State == Up && !o.Narrow {
-		// The waiting end can be offered another codec, if the new one has none of those in use.
-		codecs = waiting.Session.Wants().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
-		if waiting.Session.Trial.Codecs != nil { // A queue has moved it from a codec that may be the agent's only one.
-			codecs = codecs.With(waiting.Session.Named())
-		}
-		if len(codecs.Keypad()) > 0 { // Keys must have the rate of the speech (RFC 4733 §2.1).
-			codecs = codecs.WithRenumbered(PlayerOffer.Keypad())
-		}
-	}
-	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered || s.Place.Emergency) {
-		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
-		// A callee that accepts SRTP need not offer it. And an emergency service is not to wait for the save before its ACK.
-		codecs = sdp.Common
-	}
-	if o.Recordable {
-		codecs = decodableFirst(codecs)
-	}
-	if len(codecs) > 0 {
-		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), o.widen(s, codecs), waiting.Session.Remote.Ptime)
+	// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
+	// A callee that accepts SRTP need not offer it. And an emergency service is not to wait for the save before its ACK.
+	mustOffer := !s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered || s.Place.Emergency
+	needs := coding.Needs{Offer: mustOffer, Renegotiable: waiting.State == Up && !o.Narrow, Recordable: o.Recordable, Widest: o.Widened}
+	if codecs := coding.FirstOffer(&waiting.Session, s.asCallee(s.View), needs); len(codecs) > 0 {
+		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)
 		o.Version = s.Session.Number(&o.Offer, s.Rand)
 	} else {
 		s.CallID += noOffer

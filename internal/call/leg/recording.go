@@ -1,23 +1,19 @@
 package leg
 
 import (
-	"slices"
 	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/coding"
 	"stayline/internal/media"
 	"stayline/internal/sip"
-	"stayline/internal/sip/sdp"
 )
 
 // Undecodable reports whether the end speaks in a codec that cannot be recorded.
 func (l *Leg) Undecodable() bool {
 	agreed := l.Session.Local.Codecs.Shared(l.Session.Remote.Codecs)
-	if sent := l.Audio.Codec; sent != nil && agreed.Has(*sent) {
-		return !PlayerOffer.Has(*sent)
-	}
-	return agreed != nil && !PlayerOffer.Has(agreed[slices.IndexFunc(agreed, sdp.Codec.Voice)])
+	return agreed != nil && !coding.Decodable(agreed, l.Audio.Codec)
 }
 
 // NumberCodecs gives the end's Track the payload types of what it sends and of what it is sent.
@@ -28,15 +24,6 @@ func (l *Leg) NumberCodecs(track *media.Track) {
 	for _, codec := range l.Session.Remote.Codecs {
 		track.Add(1-track.Channel, codec.Type, codec.Format())
 	}
-}
-
-// decodableFirst leaves out none of the codecs, since the end may have no other.
-func decodableFirst(codecs sdp.Codecs) sdp.Codecs {
-	first := codecs.Shared(PlayerOffer[:2])
-	if first == nil {
-		first = codecs.Shared(PlayerOffer[2:3])
-	}
-	return slices.Concat(first, codecs.Without(first))
 }
 
 // recordKey reads the INFO by which the Record key of a Snom or Yealink phone asks for a recording.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/call/coding"
 	"stayline/internal/call/leg"
-	"stayline/internal/sip/sdp"
 )
 
 // Pair names the legs that hear each other; 0 is nobody.
@@ -78,7 +78,7 @@ func MatchCodecs(waiting, target *leg.Leg, now, until time.Time) Match {
 			return Matching
 		}
 		if b.Tried(now) == nil && !target.Ack.Waiting() { // An end whose 200 has an offer can take no other before our ACK.
-			b.Try(a.Wants().With(a.Named().With(sdp.Codecs{sdp.PCMU, sdp.PCMA}).Without(b.Wants())), now, until)
+			b.Try(a.Wants().With(a.Named().With(coding.G711).Without(b.Wants())), now, until)
 		}
 		if b.Mismatches(b.Tried(now)) {
 			return Matching
@@ -93,8 +93,8 @@ func MatchCodecs(waiting, target *leg.Leg, now, until time.Time) Match {
 // MatchPlayer is MatchCodecs for a leg that is to hear the cluster itself. Only one that has been answered can be asked.
 func MatchPlayer(l *leg.Leg, now, until time.Time) Match {
 	result := Matched
-	if l.State == leg.Up && l.Session.Remote.Known() && leg.Playable(l.Session.Codecs()) == nil {
-		if !l.Session.Try(leg.PlayerOffer, now, until) {
+	if l.State == leg.Up && l.Session.Remote.Known() && coding.Playable(l.Session.Codecs()) == nil {
+		if !l.Session.Try(coding.Own, now, until) {
 			return Matching
 		}
 		result = Unmatchable

@@ -309,6 +309,8 @@ type Machine interface {
 	// Settled reports whether every end is in the call and none is about to leave it. No bill or transfer then depends on when
 	// the last step's messages leave, so the next step may come first.
 	Settled() bool
+	// SeeksHelp reports whether the call is with an emergency service, or tries to reach one.
+	SeeksHelp() bool
 	// Absorbed lists the calls from which Join took a leg.
 	Absorbed() []ident.CallID
 	// Claims reports whether the message belongs to one of the call's legs.

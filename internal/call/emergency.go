@@ -38,7 +38,10 @@ func (c *call) exemptFromCounts(l *leg.Leg) bool {
 func (c *call) exemptFromClearing() bool { return c.seeksHelp() }
 
 // outlastsOutages reports whether the call rings on after an outage of any length, although its caller may have given up.
-func (c *call) outlastsOutages() bool { return c.seeksHelp() || c.triesService() }
+func (c *call) outlastsOutages() bool { return c.SeeksHelp() }
+
+// SeeksHelp implements Machine. Such a call need not wait for the store.
+func (c *call) SeeksHelp() bool { return c.seeksHelp() || c.triesService() }
 
 // exemptFromLoops reports whether a branch is dialled although the call seems to come back through a carrier, or has had all its legs.
 func exemptFromLoops(b *hunt.Branch) bool { return b.Target.Emergency }

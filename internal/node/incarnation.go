@@ -222,7 +222,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, TLSPort: cfg.SIP.TLSPort, MaxCalls: int(cfg.MaxCalls), Lease: max(cfg.Lease, lease.Cautious), SteadyAfter: steadyAfter,
 		CallKey: in.node.secret.Founding().Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: root, Ledger: session,
 		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, Connections: in.transport,
-		Undelivered: in.undelivered, SendSIP: in.transport.Send, SendPeer: in.link.Send, Raise: trouble.Node.Raise, Hearing: in.relay.Hearing, Silence: in.relay.Silence,
+		Undelivered: in.undelivered, SpoolDisk: in.node.unsaved, SendSIP: in.transport.Send, SendPeer: in.link.Send, Raise: trouble.Node.Raise, Hearing: in.relay.Hearing, Silence: in.relay.Silence,
 		AskReplacement: func() {
 			in.stalled.Store(true)
 			in.node.page.AskReplacement()

@@ -31,6 +31,7 @@ import (
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records/archive"
+	"stayline/internal/records/unsaved"
 	"stayline/internal/server/health"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/push"
@@ -56,6 +57,7 @@ type node struct {
 	spool        atomic.Pointer[spool.Spool] // Nil unless the node is a server.
 	delivery     *delivery.Config            // Nil unless the node is a member.
 	reserve      ledger.Reserve
+	unsaved      *unsaved.Folder               // Nil unless the node is a server.
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
@@ -213,6 +215,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		})
 		group.Go(func() error { return n.relight(ctx) })
 		n.spool.Store(n.startSpool())
+		n.keepUnsaved(ctx, group)
 		defer n.spool.Load().Close()
 		return n.serve(ctx)
 	}

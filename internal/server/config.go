@@ -21,6 +21,7 @@ import (
 	"stayline/internal/server/edge"
 	"stayline/internal/server/health"
 	"stayline/internal/server/holder"
+	"stayline/internal/server/spool"
 	"stayline/internal/server/standby"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
@@ -63,6 +64,7 @@ type Config struct {
 	Trunks      Trunks
 	Connections holder.Connections // Nil where there are no sockets.
 	Undelivered holder.Undelivered // Likewise.
+	SpoolDisk   spool.Disk         // Likewise where there is no disk.
 	SendSIP     func(sip.Packet)
 	SendPeer    func(to ident.Incarnation, message peer.Message)
 	Locate      func(phone call.Phone, done func([]registrar.Contact, error))

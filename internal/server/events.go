@@ -37,7 +37,13 @@ func (s *Server) SetView(view *cluster.View) {
 	s.router.NoteView(before)
 	s.reconcile()
 	s.owner.Repair(before)
+	s.spooled.NoteView()
 	s.edge.NoteView(before)
+}
+
+// RecoverRecord stores a record that an earlier incarnation left on the disk, and that no archive has.
+func (s *Server) RecoverRecord(id ident.CallID, file []byte) error {
+	return s.spooled.Recover(id, file)
 }
 
 // SetSegments says in which subnets the server can announce addresses from now on.
@@ -83,6 +89,10 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.copies.Copied(from, *message.Copied)
 	case message.Withdraw != nil:
 		s.copies.Withdraw(*message.Withdraw)
+	case message.Spooled != nil:
+		s.spooled.Take(from, *message.Spooled)
+	case message.Kept != nil:
+		s.spooled.Kept(*message.Kept)
 	case message.Offer != nil:
 		s.owner.Offered(*message.Offer)
 	case message.Invitation != nil:

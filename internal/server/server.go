@@ -35,10 +35,12 @@ import (
 	"stayline/internal/server/owner"
 	"stayline/internal/server/part"
 	"stayline/internal/server/router"
+	"stayline/internal/server/spool"
 	"stayline/internal/server/standby"
 	"stayline/internal/server/takeover"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
+	"stayline/internal/sip/txn"
 )
 
 // Server is one incarnation. Its methods, but for Screen, are called on its loop.
@@ -59,6 +61,7 @@ type Server struct {
 	takeover  *takeover.Takeover
 	copies    *standby.Holder
 	keeper    *standby.Keeper
+	spooled   *spool.Keeper
 	addresses *holder.Addresses
 	mover     *holder.Mover
 	invites   *holder.Invitations
@@ -132,12 +135,19 @@ func (s *Server) wire(cfg Config) {
 	s.entry = &health.Entry{Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Located: cfg.Self, Raise: cfg.Raise}
 	s.entry.NoStandby = !cfg.Addresses.CanStandIn()
 	service := waryService{cfg.Addresses, s.outages}
+	s.spooled = spool.NewKeeper(spool.New(spool.Config{
+		Env: env, Store: calls, Suspended: s.outages.Suspended, Disk: cfg.SpoolDisk,
+		Alone:   func(id ident.CallID) bool { return s.owner.InvitedAlone(id) },
+		Stored:  func(write callstore.Write, saved callstore.Saved) { s.owner.Stored(write, saved) },
+		Refused: func(id ident.CallID, err error) { s.owner.NotStored(id, err) },
+	}), func(bids []takeover.Bid) { s.owner.Claim(bids) }, s.routes.Learn)
 	effects := takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
 		Reserve: cfg.Relay.Reserve,
 		Fenced:  s.fenced,
 		Order:   func(order peer.ToHolder) { s.orders.Submit(order) },
 		Claim:   func(bids []takeover.Bid) { s.owner.Claim(bids) },
+		Revise:  s.spooled.Revise,
 	}
 	if cfg.Undelivered != nil {
 		effects.AskDelivery = func(to ident.Incarnation, question peer.Delivery) { s.tell(to, peer.Message{AskDelivery: &question}) }
@@ -191,7 +201,7 @@ func (s *Server) wire(cfg Config) {
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
 		Env: env, Entry: s.entry, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
 		AskReplacement: cfg.AskReplacement, OnQuick: func() { s.sendHome(s.serving.Faulty()) }, OnSlow: func() { s.sendHome(true) }, Raise: cfg.Raise,
-		Waiting: func() time.Time { return s.owner.WaitingSince() },
+		Waiting: func() time.Time { return txn.Earliest(s.owner.WaitingSince(), s.spooled.UnknownSince()) },
 		Working: func() bool { return s.addresses.HoldsAny() || !s.owner.Empty() },
 	})
 	responses := holder.NewResponses()
@@ -208,13 +218,13 @@ func (s *Server) wire(cfg Config) {
 		Tell: s.answerOwner,
 	})
 	s.router = router.New(router.Config{
-		Env: env, Routes: s.routes, Store: calls, Outages: s.outages, Reply: s.orders.Reply, RemoveAnchor: s.orders.RemoveAnchor,
+		Env: env, Routes: s.routes, Store: spool.Owners{Keeper: s.spooled}, Outages: s.outages, Reply: s.orders.Reply, RemoveAnchor: s.orders.RemoveAnchor,
 		Deliver:  func(message peer.ToOwner) bool { return s.owner.Deliver(message) },
 		Admit:    func(invite peer.ToOwner) { s.edge.Admit(invite) },
 		FailJoin: func(id ident.CallID) { s.owner.FailJoin(id) },
 	})
 	s.owner = owner.New(owner.Config{
-		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
+		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: s.spooled, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
 		Routes: s.routes, Router: s.router, Takeover: s.takeover, Copies: s.copies, AskReplacement: cfg.AskReplacement,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
 		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{s.routeSoon, cfg.Office, calls, cfg.Seal, s.dispatch}.serve,

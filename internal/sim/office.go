@@ -130,6 +130,11 @@ func voicemail(s *stage) {
 // emergencyCall must reach the front desk and the webhook once the carrier has been rung, even if the call is then lost.
 func emergencyCall(s *stage) {
 	desk, w := s.alice.newConsole(), s.world
+	if w.plan.JamFor > 0 {
+		w.store.savesStalled = w.now + w.plan.JamFor
+		w.faults.noteBlow(span{w.now, w.store.savesStalled + recoveryTime}, w.nodes...)
+		w.faults.repair(w.plan.JamFor+3*recoveryTime, func() {}) // The ledger may have nothing of the call until then.
+	}
 	caller := s.dial(s.bob, "9"+emergency)
 	callee := s.mustRing(caller, s.carrier)
 	callee.Answer()

@@ -40,6 +40,8 @@ type Plan struct {
 	NoStandbys bool
 	// HangFor is how long the store takes to answer again after each fault.
 	HangFor time.Duration
+	// JamFor is how long the ledger saves no call after an emergency number is dialled.
+	JamFor time.Duration
 	// Rough adds loss, duplicates, long delays, late commits and clocks that run at different rates.
 	Rough bool
 	// Connected puts half the phones on TCP.

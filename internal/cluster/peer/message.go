@@ -15,6 +15,7 @@ import (
 	"stayline/internal/call/queue"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
+	"stayline/internal/records"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/lamps"
@@ -44,6 +45,8 @@ type Message struct {
 	// Withdraw names an anchor whose audio its owner is about to cut.
 	Withdraw *netip.AddrPort `cbor:"182,keyasint,omitzero" level:"2"`
 	Turns    *trunk.Turns    `cbor:"195,keyasint,omitzero" level:"3"`
+	Spooled  *Spooled        `cbor:"240,keyasint,omitzero" level:"4"`
+	Kept     *Kept           `cbor:"241,keyasint,omitzero" level:"4"`
 }
 
 // Invitation asks the receiver to draw an address that the sender will then hand over. With a Progress, it is the answer.
@@ -59,6 +62,24 @@ type Delivery struct {
 	Lost  ident.Incarnation `cbor:"1,keyasint"`
 	IP    netip.Addr        `cbor:"2,keyasint"`
 	Calls []ident.CallID    `cbor:"3,keyasint,omitempty"`
+}
+
+// Spooled is an emergency call that has gone on past what the ledger has of it.
+type Spooled struct {
+	Call cluster.Owned `cbor:"1,keyasint"`
+	// Value is the encoded call, and nil once it is over. Record is set if the ledger may lack it.
+	Value  []byte          `cbor:"2,keyasint,omitempty"`
+	Record *records.Record `cbor:"3,keyasint,omitempty"`
+	At     time.Time       `cbor:"4,keyasint"` // When it was sent.
+	// Stored withdraws the earlier ones for the call's id.
+	Stored bool   `cbor:"5,keyasint,omitempty"`
+	Number uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// Kept answers a Spooled that came from the call's owner.
+type Kept struct {
+	Call   ident.CallID `cbor:"1,keyasint"`
+	Number uint64       `cbor:"2,keyasint"`
 }
 
 // Refusals are calls that the sender has lately refused. It has handed an address to the receiver.

@@ -6,6 +6,7 @@ package callstore
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -36,6 +37,9 @@ func New(env *part.Env, session *ledger.Session, secret keys.Secret) *Store {
 type Version struct {
 	serial ident.Serial
 }
+
+// Spooled is that of a write which the ledger has yet to answer. The spool that gave it out knows the true one.
+var Spooled = Version{serial: math.MaxInt64}
 
 // Admitted reports whether the call has been stored.
 func (v Version) Admitted() bool { return v.serial != 0 }

@@ -35,6 +35,7 @@ type Write struct {
 	Done    bool            // Nothing is kept of the call but its id, against a repeated INVITE.
 	Count   bool            // Asks for Saved.Counts.
 	Insist  bool            // An admission is tried again too, and may use the ledger's reserve.
+	Help    bool            // It is an emergency call's, which a spool may answer.
 	// Txn is committed in the same step, if there is one. It needs level 2, and a Number.
 	Txn *notes.Txn
 	// Notes are too, but have no Number and belong to no call.

@@ -31,6 +31,14 @@ func newSealer(secret keys.Secret) sealer {
 	return sealer{all[0], all[1:]}
 }
 
+// Seal keeps what is written of a call from whoever reads a disk.
+func (s *Store) Seal(id ident.CallID, value []byte) []byte { return s.sealer.seal(id, value, true) }
+
+// Open undoes Seal.
+func (s *Store) Open(id ident.CallID, sealed []byte) ([]byte, error) {
+	return s.sealer.open(id, sealed)
+}
+
 func (s sealer) seal(id ident.CallID, value []byte, confidential bool) []byte {
 	if len(value) == 0 || !confidential && !sdp.NamesSuite(value) {
 		return value

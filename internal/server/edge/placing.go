@@ -49,6 +49,10 @@ func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Ca
 		e.place(invite, e.Self)
 		return
 	}
+	if call.IsEmergency(e.Directory(), request, e.Now()) { // Only here can it go on without the store.
+		e.place(invite, e.Self)
+		return
+	}
 	phone, ringsPhone := call.Place(e.Directory(), caller, request)
 	if !ringsPhone {
 		e.place(invite, e.Plan.Near(invite.Call, e.Self))
@@ -134,10 +138,11 @@ func (e *Edge) decide(request *sipgo.Request, invite peer.ToOwner, emergency boo
 	passed = max(passed, invite.SIP.Passed)
 	e.Routes.Place(invite.Call, e.Self, passed)
 	full := !emergency && e.isFullFor(call.TenantOf(e.Directory(), *invite.SIP.Caller, request))
+	stays := emergency && e.Addresses.Holds(invite.SIP.Flow.Local.Addr())
 	switch other := e.Plan.Any(invite.Call); {
 	case e.Owner.Stalled() && alone && !emergency: // Every server has the same store.
 		e.Owner.Refuse(invite.Call, invite.SIP)
-	case (full || e.Draining()) && other != e.Self && other != 0 && max(passed, invite.Hops) < maxPassed:
+	case (full || e.Draining() && !stays) && other != e.Self && other != 0 && max(passed, invite.Hops) < maxPassed:
 		e.pass(invite, other, passed+1)
 	case full:
 		e.Owner.Refuse(invite.Call, invite.SIP)

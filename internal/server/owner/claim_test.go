@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/part/parttest"
+	"stayline/internal/server/spool"
 	"stayline/internal/server/takeover"
 
 	"stayline/internal/base/ident"
@@ -48,7 +49,7 @@ func TestSilentCallsAreClaimedTogetherAndAChangedOneCostsOnlyItself(t *testing.T
 	last.Serial--
 	env := parttest.Env(loop, parttest.View(1), 1, parttest.Dead)
 	calls := callstore.New(env, ledgertest.SessionOn(t.Context(), log, 1), keys.Secret{})
-	New(Config{Env: env, Store: calls, Takeover: takeover.New(env, takeover.Effects{})}).Claim(bids)
+	New(Config{Env: env, Store: spool.New(spool.Config{Env: env, Store: calls}), Takeover: takeover.New(env, takeover.Effects{})}).Claim(bids)
 	loop.Advance(0)
 	if want := []int{callstore.MaxClaims, 2}; !slices.Equal(log.bids, want) {
 		t.Errorf("the commands had %v bids, want %v", log.bids, want)
@@ -71,7 +72,7 @@ func TestABidForALaterVersionWaitsForAStaleClaim(t *testing.T) {
 		serial = saved.Serial
 	}
 	env := parttest.Env(loop, parttest.View(1), 1, parttest.Dead)
-	o := New(Config{Env: env, Store: callstore.New(env, log.Session(t.Context(), 1), keys.Secret{}), Takeover: takeover.New(env, takeover.Effects{})})
+	o := New(Config{Env: env, Store: spool.New(spool.Config{Env: env, Store: callstore.New(env, log.Session(t.Context(), 1), keys.Secret{})}), Takeover: takeover.New(env, takeover.Effects{})})
 	var settled, won []int
 	for i, age := range []ident.Serial{2, 1, 0, 0, 1} {
 		o.claim(takeover.Bid{Was: cluster.Owned{ID: "call", Owner: 2, Epoch: 1, Serial: serial - age}, Done: func(ok bool) {

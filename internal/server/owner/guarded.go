@@ -75,6 +75,7 @@ func (g *guarded) Absorbed() []ident.CallID     { return get(g, g.machine.Absorb
 func (g *guarded) Deadline() time.Time          { return get(g, g.machine.Deadline) }
 func (g *guarded) Anchors() []media.Spec        { return get(g, g.machine.Anchors) }
 func (g *guarded) AwaitsAnswer() bool           { return get(g, g.machine.AwaitsAnswer) }
+func (g *guarded) SeeksHelp() bool              { return get(g, g.machine.SeeksHelp) }
 func (g *guarded) Settled() bool                { return get(g, g.machine.Settled) }
 func (g *guarded) Confidential() bool           { return get(g, g.machine.Confidential) }
 func (g *guarded) Uses() []call.Scope           { return get(g, g.machine.Uses) }

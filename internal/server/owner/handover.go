@@ -25,8 +25,8 @@ func (o *Owner) HandOver(n int) {
 	}
 }
 
-// Empty reports whether the server runs no call, and each that it offered has been claimed.
-func (o *Owner) Empty() bool { return len(o.calls)+o.offers == 0 }
+// Empty reports whether the server runs no call, each that it offered has been claimed, and the ledger has every record.
+func (o *Owner) Empty() bool { return len(o.calls)+o.offers == 0 && !o.Store.OwesAny() }
 
 func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 	o.tellMoves(c)
@@ -48,7 +48,9 @@ func (o *Owner) expectsAnswer(c *hosted) bool {
 func (o *Owner) handOver(c *hosted) {
 	began := o.Now()
 	c.machine.Offer()
-	o.commit([]step{c.outcome(call.Effects{Save: true}, o.View.Level)}, func(_ step, owned cluster.Owned) {
+	last := c.outcome(call.Effects{Save: true}, o.View.Level)
+	last.offers = true
+	o.commit([]step{last}, func(_ step, owned cluster.Owned) {
 		o.drop(c)
 		o.offers++
 		owned.LastAlive = began

@@ -31,6 +31,9 @@ import (
 // Store is where calls are saved and claimed.
 type Store interface {
 	Save(writes []callstore.Write, done func([]callstore.Saved, error))
+	// Owes reports whether the ledger lacks a write of the call that Save has answered. OwesAny does so for all calls.
+	Owes(id ident.CallID) bool
+	OwesAny() bool
 	Claim(claims []callstore.Claim, done func([]callstore.Claimed, error))
 	FenceLedger(inc ident.Incarnation, done func(ledger.Fenced, error))
 	Find(id ident.CallID, done func(cluster.Head, error))

@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/server/callstore"
 	"stayline/internal/store"
 )
@@ -86,7 +87,7 @@ func (o *Owner) beginSave(st step) callstore.Write {
 	c.saveSoon.Stop()
 	write := callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
 	write.Owned.Audio, write.Insist, write.Txn, write.Notes = st.audio, c.emergency, st.effects.Txn, st.effects.Notes
-	write.Behind, write.Premises = c.supersede(), c.premises
+	write.Behind, write.Premises, write.Help = c.supersede(), c.premises, !st.offers && o.mayGoUnsaved(c)
 	return write
 }
 
@@ -117,12 +118,7 @@ func (o *Owner) committed(st step, saved callstore.Saved) {
 	c.patience.Stop()
 	o.Routes.Learn(c.id, o.Self, c.epoch)
 	o.watchAddresses(c, saved.Owned.Summary, false)
-	for _, key := range saved.Unmet {
-		c.queue = slices.Insert(c.queue, 0, call.Event(call.NoteRefused{Key: key}))
-	}
-	if txn := st.effects.Txn; txn != nil {
-		c.queue = slices.Insert(c.queue, 0, call.Event(call.Committed{Number: txn.Number, Result: saved.Result}))
-	}
+	c.queue = slices.Insert(c.queue, 0, results(st.effects.Txn, saved)...)
 	if len(saved.Counts) > 0 {
 		c.queue = slices.Insert(c.queue, 0, call.Event(call.Counted{Uses: saved.Counts}))
 	}
@@ -130,6 +126,17 @@ func (o *Owner) committed(st step, saved callstore.Saved) {
 		callsEnded.WithLabelValues(record.Cause).Inc()
 		o.Log.Debug("call ended", "call", c.id, "epoch", c.epoch, "cause", record.Cause, "billable_ms", record.BillableMS)
 	}
+}
+
+// results returns what the ledger has said of a write's transactions.
+func results(txn *notes.Txn, saved callstore.Saved) (events []call.Event) {
+	if txn != nil && saved.Version != callstore.Spooled {
+		events = append(events, call.Committed{Number: txn.Number, Result: saved.Result})
+	}
+	for _, key := range slices.Backward(saved.Unmet) {
+		events = append(events, call.NoteRefused{Key: key})
+	}
+	return events
 }
 
 func (o *Owner) refused(c *hosted, err error) {

@@ -29,7 +29,7 @@ func (o *Owner) run(c *hosted) {
 		case len(c.queue) > 0:
 			env := o.env(c)
 			o.apply(o.step(c, env, c.begin(env)))
-		case c.heir != 0 && c.admitted() && !c.withholds() && !o.expectsAnswer(c):
+		case c.heir != 0 && c.admitted() && !c.withholds() && !o.expectsAnswer(c) && !o.Store.Owes(c.id):
 			o.handOver(c)
 		case c.saveDue && c.admitted() && c.background == nil:
 			o.saveInBackground(c)
@@ -109,6 +109,7 @@ type step struct {
 	call     *hosted
 	effects  call.Effects
 	saves    bool
+	offers   bool // Its save hands the call over.
 	anchors  []media.Spec
 	dialogs  []lamps.Dialog
 	deadline time.Time

@@ -76,8 +76,11 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 		l.lastAlive = l.stoppedAt(found.LastAlive, t.QuickWrite())
 	}
 	share := slices.DeleteFunc(found.Calls, func(o callstore.Listed) bool { return t.Plan.Adopter(o.Owned) != t.Self })
-	for _, o := range share {
-		t.reopen(o)
+	for i := range share {
+		if t.do.Revise != nil {
+			t.do.Revise(&share[i])
+		}
+		t.reopen(share[i])
 	}
 	var bids []*pending
 	for _, o := range share {

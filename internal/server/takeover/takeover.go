@@ -44,6 +44,8 @@ type Effects struct {
 	Record func(account cluster.Takeover)
 	// Remove takes a lost server out of the view.
 	Remove func(server cluster.Server)
+	// Revise, if set, adds to a listed call what its owner did and could not store.
+	Revise func(*callstore.Listed)
 }
 
 // Bid asks for a call under the next epoch, if its ownership record is still at the serial given.

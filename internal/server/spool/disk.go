@@ -1,0 +1,51 @@
+package spool
+
+import (
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/call/routing"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/callstore"
+)
+
+// Disk keeps a call's record for the case that every server with a copy is lost. The call never waits for it.
+type Disk interface {
+	// Put replaces the call's file, or removes it if there are no bytes. It does not block.
+	Put(id ident.CallID, file []byte)
+}
+
+// writeDown keeps the record that the call would have if this server were lost now. A call that the ledger has gets one anyway.
+func (s *Spool) writeDown(latest peer.Spooled) {
+	id := latest.Call.ID
+	if s.cfg.Disk == nil {
+		return
+	}
+	if latest.Stored || s.lines[id].version.Admitted() {
+		s.cfg.Disk.Put(id, nil)
+		return
+	}
+	if latest.Record == nil {
+		lost := call.WriteOff{ID: id, Epoch: 1, Summary: latest.Call.Summary, Why: routing.ServerLost, Adopted: &call.Adopted{LastAlive: latest.At}}
+		latest.Record = lost.Record(s.cfg.Name, latest.At)
+	}
+	s.cfg.Disk.Put(id, s.Seal(id, codec.Encode(peer.Spooled{Call: cluster.Owned{ID: id, Owner: s.cfg.Self}, Record: latest.Record})))
+}
+
+// Recover stores the record in a file of the Disk, once its writer's takeover is over and no server has a copy. The caller must
+// have just found that the call has no record: the ledger refuses only a call that is live or has lately ended.
+func (k *Keeper) Recover(id ident.CallID, file []byte) error {
+	plain, err := k.Open(id, file)
+	if err != nil {
+		return err
+	}
+	left, err := codec.Decode[peer.Spooled](plain)
+	if err == nil && k.takenOver(left.Call.Owner) && k.copies[id] == nil && k.cfg.Now().Sub(k.began) > copiesCome {
+		k.Store.Save([]callstore.Write{{Owned: left.Call, Record: left.Record, Done: true}}, func([]callstore.Saved, error) {})
+	}
+	return err
+}
+
+// copiesCome is how long a new server may take to get the copies that others keep.
+const copiesCome = 5 * shareEvery

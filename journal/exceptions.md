@@ -10,7 +10,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | Without a majority of the root no audio flows, and calls whose ends give up are lost. | **Unavoidable while P3 and P4 stand.** A server cannot tell a dead majority from one that has replaced it. A system that allowed two senders could keep the audio. |
 | A ringing call gets 503 after an outage of over 28 s. | **Unavoidable** if it had no response, since its INVITE times out at 32 s. **Open** for one that had, whose caller may still wait; asking the caller would close it. |
 | New calls get 503 in overload, past `max_calls`, or while the store cannot write. | **Unavoidable** past the machines' capacity. A call that the store has not admitted could only be carried without its record and its limits. |
-| An emergency call waits while the store cannot write, though its server has a lease. | **Ruled out by the specification.** A call that is sent on unsaved can have two owners, or no record: [the proof](bugs/emergency-call-needs-the-store.md). |
+| An emergency call waits while the store cannot write, though its server has a lease. | **Closed.** It goes on after 1.5 s: [the design](emergency-without-the-store.md). |
 | A member that restarts without a majority waits for all the others, so two of three are not enough. | **Unavoidable while P10 stands.** Nothing on an old disk shows that it is old. |
 | A TCP or TLS connection is reset if its server and [all three backups](bugs/phones-holder-and-backup-lost.md) die together. Its phone cannot be called until it reconnects, which took baresip up to 383 s. | **Not promised**: the specification covers one crash. Backups are chosen without regard to racks, so one power cut of four servers can do this. |
 | The same at the heir's limit on connections. | That is capacity. |

@@ -15,7 +15,7 @@ import (
 const maxPause, logEvery = 5 * time.Second, time.Minute
 
 var failing = promauto.NewGaugeVec(prometheus.GaugeOpts{
-	Name: "stayline_task_failing", Help: "1 while one of a member's tasks for sound files, voicemail or queues fails.",
+	Name: "stayline_task_failing", Help: "1 while one of a node's tasks for sound files, voicemail, queues or unsaved records fails.",
 }, []string{"task"})
 
 // Chore is one task.

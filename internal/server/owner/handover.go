@@ -49,7 +49,7 @@ func (o *Owner) handOver(c *hosted) {
 	began := o.Now()
 	c.machine.Offer()
 	last := c.outcome(call.Effects{Save: true}, o.View.Level)
-	last.offers = true
+	last.help = false // Only the ledger can let another server have it.
 	o.commit([]step{last}, func(_ step, owned cluster.Owned) {
 		o.drop(c)
 		o.offers++

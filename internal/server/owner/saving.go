@@ -87,7 +87,7 @@ func (o *Owner) beginSave(st step) callstore.Write {
 	c.saveSoon.Stop()
 	write := callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
 	write.Owned.Audio, write.Insist, write.Txn, write.Notes = st.audio, c.emergency, st.effects.Txn, st.effects.Notes
-	write.Behind, write.Premises, write.Help = c.supersede(), c.premises, !st.offers && o.mayGoUnsaved(c)
+	write.Behind, write.Premises, write.Help = c.supersede(), c.premises, st.help && len(c.premises) == 0
 	return write
 }
 

@@ -9,11 +9,6 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-// mayGoUnsaved reports whether the call's next write is one for which it need not wait long: see package spool.
-func (o *Owner) mayGoUnsaved(c *hosted) bool {
-	return (c.emergency || c.machine.SeeksHelp()) && len(c.premises) == 0
-}
-
 // InvitedAlone reports whether no other server can have had a new call's INVITE. The lease on the address then
 // settles what the store would: that the call has no other owner.
 func (o *Owner) InvitedAlone(id ident.CallID) bool {

@@ -89,7 +89,7 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 		st.value = c.machine.Encode(l)
 	}
 	if st.saves {
-		st.summary = c.machine.Summary()
+		st.summary, st.help = c.machine.Summary(), c.emergency || c.machine.SeeksHelp()
 	}
 	if st.saves && !st.summary.Ended && (st.summary.Answered || slices.ContainsFunc(st.anchors, func(s media.Spec) bool { return s.Bridges() })) {
 		st.audio = codec.Encode(level.Trim(l, st.anchors))
@@ -109,7 +109,7 @@ type step struct {
 	call     *hosted
 	effects  call.Effects
 	saves    bool
-	offers   bool // Its save hands the call over.
+	help     bool // It need not wait long for its save: see package spool.
 	anchors  []media.Spec
 	dialogs  []lamps.Dialog
 	deadline time.Time

@@ -62,6 +62,9 @@ func (r *recorder) settle(s *step, now talkers, index int) {
 		r.Draft = &recording.Draft{Heading: recording.Heading{Tenant: notes.TenantOf(s.Directory, r.Tenant), ID: id, At: media.InstantOf(s.Now), From: seen.From, To: seen.To}}
 	}
 	changed := r.Draft.Mark(s.Now, reason)
+	if (begins || changed) && reason == recording.None {
+		s.date(s.Departure(), r.Draft.Postpone)
+	}
 	if reason == recording.None || reason == recording.Codec {
 		if changed && r.Untold != (talkers{}) { // A hold has kept it from them.
 			r.announce(s)

@@ -5,24 +5,8 @@ import (
 	"time"
 
 	"stayline/internal/call/calltest"
-	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
-	"stayline/internal/recording"
-	"stayline/internal/sounds"
 )
-
-// lostFrom returns the gaps of the only recording, had its file something in every place.
-func (w *world) lostFrom() (lost []recording.Gap) {
-	for _, value := range w.books.notes {
-		if draft, is := recording.ReadDraft(notes.Note{Value: value}); is {
-			assembly := draft.Assemble(w.now)
-			assembly.Join(draft.ID, []sounds.Chunk{{Audio: make([]byte, 16*assembly.Length().Milliseconds())}})
-			made, _ := recording.Read(assembly.Close(w.now, false).Put[1])
-			lost = made.Gaps
-		}
-	}
-	return lost
-}
 
 func TestARecordingListsTheLastSilenceOfAPartyThatWasCutOff(t *testing.T) {
 	for _, cutOff := range []bool{true, false} {
@@ -43,7 +27,8 @@ func TestARecordingListsTheLastSilenceOfAPartyThatWasCutOff(t *testing.T) {
 				ended := w.now
 				w.wait(40 * time.Second)
 				began := *w.recordOf(a).AnsweredAt
-				if lost := w.lostFrom(); !cutOff {
+				made, _ := w.made(began.Add(-time.Second))
+				if lost := made.Gaps; !cutOff {
 					expect(w, "the gaps of a party that was only silent", len(lost), 0)
 				} else if expect(w, "the gaps", len(lost), 1); len(lost) == 1 {
 					expect(w, "its channel", lost[0].Sides.String(), "caller")

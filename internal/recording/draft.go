@@ -120,6 +120,18 @@ func (d *Draft) Mark(now time.Time, reason Reason) bool {
 	return true
 }
 
+// Postpone says that the present stretch began only at a later time, when the step that connected its parties was saved.
+// Until then the one before it went on, or else they were waiting for each other.
+func (d *Draft) Postpone(until time.Time) {
+	ms, marks := int64(media.InstantOf(until)-d.At), d.Marks
+	if len(marks) == 0 {
+		marks = []Mark{{Reason: Held}, {}}
+	}
+	if last := &marks[len(marks)-1]; last.Reason == None && ms-last.MS >= leastGapMS {
+		last.MS, d.Marks = ms, marks
+	}
+}
+
 // leastUnheardMS is how closely the time of a party's leaving is known.
 const leastUnheardMS = 1000
 

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -143,8 +144,22 @@ type ListedGap struct {
 	Channel  string `json:"channel" enum:"caller,callee,both"`
 }
 
+// played returns the recording without the wait before its parties could first hear each other, and the length of that.
+func (r Recording) played() (_ Recording, waitMS int64) {
+	if len(r.Gaps) == 0 || r.Gaps[0].Reason != Held || r.Gaps[0].FromMS > 0 {
+		return r, 0
+	}
+	waitMS, r.Gaps = r.Gaps[0].UntilMS, slices.Clone(r.Gaps[1:])
+	for i := range r.Gaps {
+		r.Gaps[i].FromMS, r.Gaps[i].UntilMS = r.Gaps[i].FromMS-waitMS, r.Gaps[i].UntilMS-waitMS
+	}
+	r.At, r.LengthMS = r.At+media.Instant(waitMS), r.LengthMS-waitMS
+	return r, waitMS
+}
+
 // Shown returns the recording for output.
 func (r Recording) Shown() CallRecording {
+	r, _ = r.played()
 	shown := CallRecording{
 		ID: r.ID.String(), Tenant: r.Tenant.Name, Call: r.ID.Call, From: r.From, To: r.To, Parties: append([]string{}, r.Parties...),
 		At: r.Began(), LengthMS: r.LengthMS, Gaps: []ListedGap{},

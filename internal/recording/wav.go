@@ -13,9 +13,9 @@ import (
 
 // wav reads a recording as one WAV file, and holds one part of it at a time.
 type wav struct {
-	header, cues []byte
-	samples      int64 // Of both channels.
-	load         func(part uint32) ([]byte, error)
+	header, cues     []byte
+	samples, skipped int64 // Of both channels. Those that are skipped come first in the parts.
+	load             func(part uint32) ([]byte, error)
 
 	part  int64
 	audio []byte
@@ -24,7 +24,8 @@ type wav struct {
 // WAV returns the recording as 16-bit stereo, with a labelled region for each gap. load returns nothing for a part
 // that has no file. The result is not for concurrent use.
 func (r Recording) WAV(load func(part uint32) ([]byte, error)) *io.SectionReader {
-	w := &wav{cues: cues(r.Gaps), samples: r.LengthMS * bytesPerMS, load: load, part: -1}
+	r, waitMS := r.played()
+	w := &wav{cues: cues(r.Gaps), samples: r.LengthMS * bytesPerMS, skipped: waitMS * bytesPerMS, load: load, part: -1}
 	w.header = sounds.WAVHeader(media.Channels, w.samples, len(w.cues))
 	return io.NewSectionReader(w, 0, int64(len(w.header)+len(w.cues))+2*w.samples)
 }
@@ -46,7 +47,7 @@ func (w *wav) from(at, wanted int64) ([]byte, error) {
 	if at -= int64(len(w.header)); at >= 2*w.samples {
 		return w.cues[at-2*w.samples:], nil
 	}
-	part, offset := at/2/media.PartBytes, at/2%media.PartBytes
+	part, offset := (w.skipped+at/2)/media.PartBytes, (w.skipped+at/2)%media.PartBytes
 	if part != w.part {
 		audio, err := w.load(uint32(part))
 		if err != nil {

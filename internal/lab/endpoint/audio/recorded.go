@@ -27,6 +27,9 @@ func Recorded(audio []byte) map[trace.CallID]int {
 // fewPackets may be missing within a run.
 const fewPackets = 3
 
+// leastClick is above the first sample of a stamp, which is all that a hold or a pause may leave of one.
+const leastClick = loudClick * 3 / 4
+
 // MarkedRuns returns the stretches of a recording that have a loud mark in each packet. They have only their times.
 func MarkedRuns(audio []byte, began trace.Time) (runs []trace.Run) {
 	quiet := 0
@@ -36,7 +39,7 @@ func MarkedRuns(audio []byte, began trace.Time) (runs []trace.Run) {
 			quiet++
 			continue
 		}
-		if quiet >= firstMarkAt && sample > loudClick/2 && offset+1 < len(audio) && g711.DecodeUlawFrame(audio[offset+1]) == 0 {
+		if quiet >= firstMarkAt && sample > leastClick && offset+1 < len(audio) && g711.DecodeUlawFrame(audio[offset+1]) == 0 {
 			at := began.Add(time.Duration(offset-firstMarkAt) * PacketTime / samples)
 			if len(runs) == 0 || at.Sub(runs[len(runs)-1].To) > fewPackets*PacketTime {
 				runs = append(runs, trace.Run{From: at})

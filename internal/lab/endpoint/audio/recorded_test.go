@@ -20,3 +20,12 @@ func TestMarksAreFoundInARecordingWhereverItsPacketsBegin(t *testing.T) {
 		t.Errorf("got %v, want %v", runs, want)
 	}
 }
+
+func TestAStampThatAHoldCutsShortIsNoMark(t *testing.T) {
+	silence := bytes.Repeat([]byte{pcmuSilence}, samples)
+	stamped := bytes.Clone(silence)
+	stamp{}.write(stamped)
+	if runs := MarkedRuns(slices.Concat(silence, stamped[:1], silence), 0); len(runs) > 0 {
+		t.Errorf("got %v", runs)
+	}
+}

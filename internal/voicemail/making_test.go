@@ -3,7 +3,6 @@ package voicemail_test
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/media"
@@ -24,13 +23,13 @@ func (s *site) scatter() (client.Making, []sounds.Chunk) {
 		}
 		chunks = append(chunks, chunk)
 	}
-	return client.Making{Draft: draft, At: draft.Began().Add(2 * time.Second)}, chunks
+	return client.Making{Draft: draft, At: draft.At + 2000}, chunks
 }
 
 func TestOnlyAMemberThatLacksChunksIsSentARecordingsFile(t *testing.T) {
 	s := newSite(t, nil)
 	making, chunks := s.scatter()
-	audio := making.Draft.Assemble(making.At).Join(making.Draft.ID, chunks)
+	audio := making.Assembly().Join(making.Draft.ID, chunks)
 	making.File = sounds.NewFile(making.Draft.ID, audio)
 	nettest.Must(t, s.client.Make(t.Context(), making, audio))
 	s.awaitDisks(1, 1)

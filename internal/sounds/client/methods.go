@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"stayline/internal/media"
 	"stayline/internal/recording"
 	"stayline/internal/sounds"
 	"stayline/internal/store/probe"
@@ -79,8 +80,11 @@ type Making struct {
 	File  sounds.File     `cbor:"1,keyasint" level:"4"`
 	Draft recording.Draft `cbor:"2,keyasint" level:"4"`
 	// At is the time of the draft's assembly.
-	At time.Time `cbor:"3,keyasint" level:"4"`
+	At media.Instant `cbor:"3,keyasint" level:"4"`
 }
+
+// Assembly returns the one that gives the file.
+func (m *Making) Assembly() *recording.Assembly { return m.Draft.Assemble(time.UnixMilli(int64(m.At))) }
 
 // Made answers a Making.
 type Made struct {

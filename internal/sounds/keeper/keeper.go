@@ -187,7 +187,7 @@ func inFolder[R, A any](k *Keeper, answer func(context.Context, *opened, R) (A, 
 }
 
 func makeFile(ctx context.Context, folder *opened, m client.Making) (client.Made, error) {
-	assembly := m.Draft.Assemble(m.At)
+	assembly := m.Assembly()
 	chunks, err := folder.Chunks(ctx, m.File.ID)
 	if err != nil || !slices.Contains(assembly.Parts(), m.File.ID) {
 		return client.Made{}, nil //nolint:nilerr // It is then sent the file.

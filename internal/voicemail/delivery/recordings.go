@@ -13,6 +13,7 @@ import (
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/ledger/outbox"
+	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/recording"
 	"stayline/internal/recording/catalog"
@@ -39,7 +40,7 @@ func (d *deliverer) finish(ctx context.Context, key string) error {
 	now := d.Now()
 	assembly := draft.Assemble(now)
 	save := func(ctx context.Context, file sounds.File, audio []byte) error {
-		return d.Recordings.Make(ctx, client.Making{File: file, Draft: draft, At: now}, audio)
+		return d.Recordings.Make(ctx, client.Making{File: file, Draft: draft, At: media.InstantOf(now)}, audio)
 	}
 	parts, ended := assembly.Parts(), assembly.Ended
 	// Only a whole recording frees room, so the first parts of many must not use up what is left.

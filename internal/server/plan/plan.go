@@ -4,6 +4,7 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"hash/fnv"
 	"maps"
 	"math"
@@ -15,7 +16,7 @@ import (
 	"stayline/internal/cluster"
 )
 
-// Plan is the same for all servers that have the same view.
+// Plan is the same for all servers that have the same view. Without, Heirs and Relief are for one goroutine.
 type Plan struct {
 	view *cluster.View
 	// candidates may be given work, oldest first. It is empty only when no server is live.
@@ -26,6 +27,21 @@ type Plan struct {
 	spare      []spareAddress                    // The candidates' own addresses.
 	// heirs has an entry for each address whose holder is fenced or draining.
 	heirs map[netip.Addr]ident.Incarnation
+
+	addresses []cluster.Address // In order.
+	held      map[string]int    // The number of addresses in each site.
+	without   map[string]*Plan  // By the list of lost servers, since each report of a loss asks for the same again.
+}
+
+// mostWithout bounds the plans that are kept for a view that lasts.
+const mostWithout = 16
+
+// deal is all that the servers among which an address is dealt depend on. A lost site's addresses have only a few.
+type deal struct {
+	from          cluster.Place
+	mode          config.AddressMode
+	fixed, cutOff bool
+	movers        string // For each, whether it is on the address's segment and whether it can serve it.
 }
 
 type spareAddress struct {
@@ -35,10 +51,19 @@ type spareAddress struct {
 }
 
 // New plans for every fenced and draining server in the view.
-func New(view *cluster.View) *Plan {
-	plan := &Plan{view: view, candidates: candidates(slices.DeleteFunc(view.SortedServers(), view.BeyondCut)), heirs: map[netip.Addr]ident.Incarnation{}}
+func New(view *cluster.View) *Plan { return newPlan(view, view.SortedAddresses()) }
+
+func newPlan(view *cluster.View, addresses []cluster.Address) *Plan {
+	servers := view.SortedServers()
+	plan := &Plan{
+		view: view, addresses: addresses, candidates: candidates(slices.DeleteFunc(slices.Clone(servers), view.BeyondCut)),
+		heirs: map[netip.Addr]ident.Incarnation{}, held: map[string]int{}, without: map[string]*Plan{},
+	}
 	if len(plan.candidates) == 0 {
 		return plan
+	}
+	for i := range addresses {
+		plan.held[view.Servers[addresses[i].Holder].Place.Site]++
 	}
 	plan.byName, plan.near = map[ident.NodeName]cluster.Server{}, map[string][]cluster.Server{}
 	for inc, server := range view.Servers {
@@ -49,13 +74,13 @@ func New(view *cluster.View) *Plan {
 			plan.near[site] = plan.best(cluster.AsAnchor, server.Place, plan.candidates)
 		}
 	}
-	plan.movers = slices.DeleteFunc(view.SortedServers(), func(s cluster.Server) bool {
+	plan.movers = slices.DeleteFunc(servers, func(s cluster.Server) bool {
 		return !s.Sound() || s.Mode == config.ModeFixed
 	})
 	// Addresses that cannot be at home are dealt out in turn, whoever holds them now. Counting what each
 	// server holds would balance better, but would change the plan with every claim that lands.
-	dealt := 0
-	for _, address := range view.SortedAddresses() {
+	dealt, able := 0, map[deal][]cluster.Server{}
+	for _, address := range addresses {
 		heir, goesHome := plan.Home(address)
 		switch staying, standby := plan.staying(address.Holder), plan.standby(address); {
 		case standby != 0:
@@ -63,8 +88,11 @@ func New(view *cluster.View) *Plan {
 		case !staying && goesHome:
 			plan.heirs[address.IP] = heir
 		case !staying:
-			able := plan.able(address)
-			plan.heirs[address.IP] = able[dealt%len(able)].Incarnation
+			d := plan.dealOf(address)
+			if able[d] == nil {
+				able[d] = plan.able(d)
+			}
+			plan.heirs[address.IP] = able[d][dealt%len(able[d])].Incarnation
 		case heir == address.Holder && plan.asSteady(view.Servers[heir]):
 			plan.spare = append(plan.spare, spareAddress{address.IP, heir, view.Servers[heir].Place})
 		}
@@ -77,7 +105,18 @@ func New(view *cluster.View) *Plan {
 
 // Without returns the plan that would follow from the servers' fences.
 func (p *Plan) Without(lost ...ident.Incarnation) *Plan {
-	return p.supposing(func(s *cluster.Server) { s.Fenced = true }, lost...)
+	lost = slices.Compact(slices.DeleteFunc(slices.Sorted(slices.Values(lost)), func(inc ident.Incarnation) bool { return p.view.Servers[inc].Fenced }))
+	if len(lost) == 0 {
+		return p
+	}
+	key := fmt.Sprint(lost)
+	if p.without[key] == nil {
+		if len(p.without) == mostWithout {
+			clear(p.without)
+		}
+		p.without[key] = p.supposing(func(s *cluster.Server) { s.Fenced = true }, lost...)
+	}
+	return p.without[key]
 }
 
 func (p *Plan) supposing(change func(*cluster.Server), servers ...ident.Incarnation) *Plan {
@@ -88,7 +127,7 @@ func (p *Plan) supposing(change func(*cluster.Server), servers ...ident.Incarnat
 		change(&server)
 		view.Servers[inc] = server
 	}
-	return New(&view)
+	return newPlan(&view, p.addresses)
 }
 
 // Relief returns a server that can serve a floating address in its holder's place, or 0.
@@ -109,21 +148,46 @@ func (p *Plan) Relief(address cluster.Address) ident.Incarnation {
 	return heir.Incarnation
 }
 
-// able returns the servers among which an address is dealt: those on its segment, of its own mode if there are any, in
-// the best place. If none can draw it, whoever holds it only moves its calls away.
-func (p *Plan) able(address cluster.Address) []cluster.Server {
-	holder := p.view.Servers[address.Holder]
-	servers := slices.DeleteFunc(slices.Clone(p.movers), func(s cluster.Server) bool { return !s.OnSegment(address.IP) })
-	if address.Fixed || len(servers) == 0 {
-		return p.best(cluster.AsHeir, holder.Place, p.candidates)
+// What a mover can do with an address.
+const (
+	offSegment byte = iota
+	onSegment
+	serves
+)
+
+func (p *Plan) dealOf(address cluster.Address) deal {
+	holder, movers := p.view.Servers[address.Holder], make([]byte, len(p.movers))
+	for i := range p.movers {
+		switch s := &p.movers[i]; {
+		case !s.OnSegment(address.IP):
+			movers[i] = offSegment
+		case s.CanServe(address):
+			movers[i] = serves
+		default:
+			movers[i] = onSegment
+		}
 	}
-	mode := cmp.Or(p.byName[address.Home].Mode, holder.Mode)
-	servers = prefer(servers, func(s cluster.Server) bool { return s.CanServe(address) })
-	servers = prefer(servers, func(s cluster.Server) bool { return mode == "" || s.Mode == mode || s.Mode == "" })
-	if holder.CutOff() { // Its neighbours may have lost the same uplink, and not know it yet.
-		return cluster.AsFarBackup.Best(holder.Place, candidates(servers))
+	return deal{holder.Place, cmp.Or(p.byName[address.Home].Mode, holder.Mode), address.Fixed, holder.CutOff(), string(movers)}
+}
+
+// able returns the servers among which an address is dealt: those on its segment, that can serve it and are of its own mode if there
+// are any, in the best place. If none can draw it, whoever holds it only moves its calls away.
+func (p *Plan) able(d deal) []cluster.Server {
+	most := slices.Max(append([]byte(d.movers), offSegment))
+	if d.fixed || most == offSegment {
+		return p.best(cluster.AsHeir, d.from, p.candidates)
 	}
-	return p.best(cluster.AsHeir, holder.Place, candidates(servers))
+	var servers []cluster.Server
+	for i := range p.movers {
+		if d.movers[i] == most {
+			servers = append(servers, p.movers[i])
+		}
+	}
+	servers = prefer(servers, func(s cluster.Server) bool { return d.mode == "" || s.Mode == d.mode || s.Mode == "" })
+	if d.cutOff { // Its neighbours may have lost the same uplink, and not know it yet.
+		return cluster.AsFarBackup.Best(d.from, candidates(servers))
+	}
+	return p.best(cluster.AsHeir, d.from, candidates(servers))
 }
 
 // prefer keeps only the servers that suit, if there are any.
@@ -137,16 +201,9 @@ func prefer(servers []cluster.Server, suits func(cluster.Server) bool) []cluster
 // best returns the servers that suit a role best. It returns them all if too few are left in the site to carry its work:
 // each would have twice the addresses of an even deal.
 func (p *Plan) best(role cluster.Role, from cluster.Place, servers []cluster.Server) []cluster.Server {
-	near, held := cluster.AsAnchor.Best(from, servers), 0
-	if len(near) < len(servers) {
-		for _, address := range p.view.Addresses {
-			if p.view.Servers[address.Holder].Place.Site == from.Site {
-				held++
-			}
-		}
-		if held*len(servers) >= 2*len(p.view.Addresses)*len(near) {
-			return servers
-		}
+	near := cluster.AsAnchor.Best(from, servers)
+	if len(near) < len(servers) && p.held[from.Site]*len(servers) >= 2*len(p.addresses)*len(near) {
+		return servers
 	}
 	return role.Best(from, near)
 }
@@ -203,9 +260,9 @@ func (p *Plan) Holder(ip netip.Addr) ident.Incarnation {
 // Heirs returns what the server's fence should say of its floating addresses.
 func (p *Plan) Heirs(inc ident.Incarnation) (heirs []cluster.Heir) {
 	after := p.Without(inc)
-	for _, address := range p.view.SortedAddresses() {
-		if heir := after.heirs[address.IP]; address.Holder == inc && !address.Fixed && heir != 0 {
-			heirs = append(heirs, cluster.Heir{IP: address.IP, Epoch: address.Epoch, To: heir})
+	for i := range p.addresses {
+		if address := &p.addresses[i]; address.Holder == inc && !address.Fixed && after.heirs[address.IP] != 0 {
+			heirs = append(heirs, cluster.Heir{IP: address.IP, Epoch: address.Epoch, To: after.heirs[address.IP]})
 		}
 	}
 	return heirs

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/bits"
 	"net/netip"
+	"slices"
 )
 
 // ByIP is a map from IP addresses that never changes. A packet needs half a dozen look-ups, and one for IPv4 takes
@@ -29,6 +30,18 @@ func NewByIP[T any](from map[netip.Addr]*T) ByIP[T] {
 		} else if ip.Is6() {
 			m.ipv6[ip] = value
 		}
+	}
+	return m
+}
+
+// With returns a copy with another value for an address that has one.
+func (m ByIP[T]) With(ip netip.Addr, value *T) ByIP[T] {
+	if ip.Is4() {
+		m.slots = slices.Clone(m.slots)
+		m.find(Word(ip)).value = value
+	} else {
+		m.ipv6 = maps.Clone(m.ipv6)
+		m.ipv6[ip] = value
 	}
 	return m
 }

@@ -51,7 +51,7 @@ func (r *Relay) extend(ip netip.Addr, until clock.Boot) {
 	if t := r.tenures[ip]; t.until != 0 {
 		t.until = until
 		r.tenures[ip] = t
-		r.publishRoutes()
+		r.publishTenure(ip)
 	}
 }
 

@@ -3,7 +3,9 @@ package relay
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"net/netip"
+	"slices"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -49,4 +51,21 @@ func (o ownPorts) has(at netip.AddrPort) bool {
 		}
 	}
 	return false
+}
+
+// listensAsIn reports whether the routes' own ports are still right. Few views and no loans change them.
+func (r *routes) listensAsIn(view *cluster.View, places map[netip.Addr]*place) bool {
+	count := 0
+	for ip := range r.places.All() {
+		if count++; places[ip] == nil {
+			return false
+		}
+	}
+	if r.view == nil || count != len(places) {
+		return false
+	}
+	return r.view == view ||
+		maps.EqualFunc(r.view.Addresses, view.Addresses, func(a, b cluster.Address) bool { return a.Public == b.Public }) &&
+			maps.EqualFunc(r.view.Servers, view.Servers, func(a, b cluster.Server) bool { return a.Endpoint == b.Endpoint }) &&
+			slices.EqualFunc(r.view.Members.List, view.Members.List, func(a, b cluster.Member) bool { return a.Endpoint == b.Endpoint })
 }

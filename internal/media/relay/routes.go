@@ -41,12 +41,13 @@ type routes struct {
 }
 
 func (r *Relay) publishRoutes() {
-	next, places := &routes{self: r.config.Incarnation, view: r.view}, map[netip.Addr]*place{}
+	next, places := &routes{self: r.config.Incarnation, view: r.view}, make(map[netip.Addr]*place, len(r.view.Addresses))
+	self := r.view.Servers[next.self]
 	before, now := cmp.Or(r.routes.Load(), &routes{}), r.now()
 	next.roundTrip, next.permitTime = time.Duration(r.prober.longest.Load()), r.permitTime()
 	for ip, address := range r.view.Addresses {
 		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(r.relayer(address))}
-		p.inherited, p.foreign = address.From != 0, !r.view.Servers[next.self].Draws(address)
+		p.inherited, p.foreign = address.From != 0, !self.Draws(address)
 		p.follow(before.place(ip), next, address, now)
 		places[ip] = p
 	}
@@ -60,7 +61,25 @@ func (r *Relay) publishRoutes() {
 			places[ip].witnesses = next.witnesses(pair{cmp.Or(t.heir, chosen[0]), chosen[1]})
 		}
 	}
-	next.places, next.own = engine.NewByIP(places), ownPortsOf(&r.config, r.view, maps.Keys(places))
+	if next.places, next.own = engine.NewByIP(places), before.own; !before.listensAsIn(r.view, places) {
+		next.own = ownPortsOf(&r.config, r.view, maps.Keys(places))
+	}
+	r.publish(next, now)
+}
+
+// publishTenure is publishRoutes after a change of one loan's end, which each renewal brings.
+func (r *Relay) publishTenure(ip netip.Addr) {
+	next := *r.routes.Load()
+	p := *next.place(ip)
+	p.tenure, next.standsIn = r.tenures[ip], false
+	for _, t := range r.tenures {
+		next.standsIn = next.standsIn || t.until != 0
+	}
+	next.places = next.places.With(ip, &p)
+	r.publish(&next, r.now())
+}
+
+func (r *Relay) publish(next *routes, now time.Duration) {
 	next.made = now
 	r.routes.Store(next)
 	r.changes.Add(1)

@@ -21,15 +21,18 @@ const (
 	// The slack is starvesFactor times as long as servers have been kept from their cores, and no more than MaxSlack.
 	// The factor is greater, since a process waits for the last of its threads.
 	starvesFactor = 8
-	// MaxSlack is the most by which common starvation puts off a server's replacement.
-	MaxSlack = 8 * time.Second
+	// MaxSlack is the most by which past starvation puts off a server's replacement. It leaves time for a takeover within 5 s.
+	MaxSlack = Max
+	// Starvation that goes on, when no heir could work either, is waited for like a machine's stall, up to longestSlack.
+	// It counts as going on for half of goesOnFor after its end, and never for longer than that.
+	goesOnFor, longestSlack = MaxSlack, 8 * time.Second
 )
 
 // Stalls are the longest that a server has lately had.
 type Stalls struct {
 	// Stood is one of the holder itself, and so most likely of the whole machine.
 	Stood time.Duration `cbor:"180,keyasint,omitzero" level:"2"`
-	// Starved is one of the server's process while the holder ran.
+	// Starved is one of the server's process while the holder ran, cut down to the part that counts starvesFactor times.
 	Starved time.Duration `cbor:"181,keyasint,omitzero" level:"2"`
 }
 
@@ -37,18 +40,21 @@ func stood(s Stalls) time.Duration   { return s.Stood }
 func starved(s Stalls) time.Duration { return s.Starved }
 
 // stallPeaks is what a holder remembers of stalls.
-type stallPeaks struct{ stood, starved peak }
+type stallPeaks struct{ stood, starved, starving peak }
 
 func (p *stallPeaks) at(now clock.Boot) Stalls {
+	past := min(p.starved.at(now, stallsLast).Truncate(stallStep), MaxSlack/starvesFactor)
+	present := min(standsFactor*p.starving.at(now, goesOnFor), longestSlack) / starvesFactor
 	return Stalls{
 		Stood:   min(p.stood.at(now, stallsLast), Max/standsFactor).Truncate(stallStep),
-		Starved: min(p.starved.at(now, stallsLast), MaxSlack/starvesFactor).Truncate(stallStep),
+		Starved: max(past, present.Truncate(stallStep)),
 	}
 }
 
 // Starved says that the server's process has been kept from running for so long.
 func (c *HolderCore) Starved(now clock.Boot, d time.Duration) {
 	c.stalls.starved.note(now, stallsLast, d)
+	c.stalls.starving.note(now, goesOnFor, d)
 }
 
 // Slack is how much longer than usual a server must seem to fail before it is replaced, because many have stalled.

@@ -132,7 +132,7 @@ func (s Presence) Inquire() (settled bool) {
 	queued := s.Queue.holdsBye()
 	next := s.Life.Inquire(s.Now, liveness.Ways{
 		Anchor: s.View.Reachable(s.Audio.Anchor.Addr()), End: !s.Path.Searching(), Direct: lasting && !s.Path.Lost() && !s.Path.Guessed,
-		Absent: !s.datagrams() && s.Path.Lost(), Untold: s.NeedsBye || queued, Queued: queued,
+		Absent: !s.datagrams() && s.Path.Lost(), Untold: s.NeedsBye || queued, Queued: queued, Again: s.Queue.repeatsBye(),
 	})
 	s.NoteIf(next.Save, Witnessed)
 	if next.AskAnchor {

@@ -59,8 +59,8 @@ type inquiry struct {
 	cleared bool
 	// untoldAt is the time of the last step, if our BYE had not left before that.
 	untoldAt time.Time
-	// queued says that our BYE then waited behind another request.
-	queued bool
+	// queued says that our BYE then waited behind another request, and again that it repeated an earlier owner's.
+	queued, again bool
 	// steppedAt is that of any last step. What came during its save, if that was slow, has been read by readBy.
 	steppedAt, readBy time.Time
 
@@ -129,7 +129,9 @@ func (w *Watch) HungUp(a Arrival, now time.Time) {
 		if w.bye.first() == nil {
 			w.bye.unwatched = w.audio.absent() && a.At.Sub(txn.Latest(w.Seen, w.probes.last.at, w.probes.repliedAt)) > Precision
 		}
-		w.stayUntold(a.At)
+		if q.queued {
+			w.stayUntold(a.At)
+		}
 		w.overtake(&a)
 		w.addBye(a, now)
 		w.findings |= saidBye
@@ -256,6 +258,9 @@ func (w *Watch) Cleared() {
 	if q == nil || q.stage != clearing {
 		return
 	}
+	if q.again { // It would have refused a second one.
+		w.stayUntold(w.probes.last.at)
+	}
 	if w.Touch() == InTouch && !w.Rerouted {
 		w.acceptBye()
 	} else {
@@ -294,6 +299,7 @@ type Ways struct {
 	Absent bool // It has lost its connection, and answered on no other.
 	Untold bool // Our BYE leaves with this step at the earliest.
 	Queued bool // It has so far waited behind another request.
+	Again  bool // It goes again, since an earlier owner's may never have left.
 }
 
 // Inquiry says what an open bill needs now.
@@ -319,8 +325,9 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	if ways.Queued && !q.queued && q.stage == clearing {
 		q.endDue = now.Add(byePatience)
 	}
-	q.steppedAt, q.queued = now, ways.Queued
-	w.stayUntold(now)
+	if q.steppedAt, q.queued, q.again = now, ways.Queued, ways.Again; q.queued {
+		w.stayUntold(now)
+	}
 	proved := w.GoneBy.Sub(w.shown()) < closeEnough
 	if w.review(now, ways, proved); ways.Untold && !q.gone() {
 		q.untoldAt, next.Save = now, proved
@@ -328,7 +335,9 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways) || w.awaitsByeAfterStop(now, ways)
 	mayDate := drawing && w.undated() && !w.audio.lastAt.IsZero() // Many ends send RTCP as they hang up.
 	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved || mayDate)
-	if !drawing { // A stack may keep the dialog until its BYE is answered.
+	if drawing { // A stack may keep the dialog until its BYE is answered.
+		q.testDue = time.Time{}
+	} else {
 		next.By, next.TestStack = w.wantsTest(now)
 	}
 	if !next.TestStack {
@@ -360,9 +369,9 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	return next
 }
 
-// stayUntold keeps an end in its dialog while our BYE waits behind another request.
+// stayUntold keeps an end in its dialog for as long as it has not had our BYE.
 func (w *Watch) stayUntold(until time.Time) {
-	if q := w.inquiry; q.queued && !q.gone() && until.Sub(w.GoneBy) > answerTrip {
+	if !w.inquiry.gone() && until.Sub(w.GoneBy) > answerTrip {
 		w.GoneBy = until
 	}
 }
@@ -381,6 +390,7 @@ func (w *Watch) review(now time.Time, ways Ways, proved bool) {
 	case proved && ways.Untold && ways.End && !q.gone() && !overdue: // The next step knows when that left.
 		q.advance(clearing)
 		q.endDue = cmp.Or(q.endDue, now.Add(txn.T1))
+	case ways.Again && ways.End && q.stage == clearing && !overdue:
 	case proved, q.stage == denied && !inTouch:
 		q.advance(gone)
 	case overdue && q.stage < denied && !ways.End: // A phone may be slow to reconnect.

@@ -294,3 +294,21 @@ func TestStopIsNoWitnessIfAHoldMayHaveTimedOutUnheard(t *testing.T) {
 		}
 	}
 }
+
+// A deadline in the past would have the call step without a rest.
+func TestAByeThatInterruptsATestOfTheStackLeavesNoDeadlineBehind(t *testing.T) {
+	s, ways := heldThroughOutage(24), Ways{End: true}
+	s.clear(24)
+	s.AskedLightly(1, ByOptions, at(24))
+	s.Probed(1, Accepted, false, wiretime.Arrival(at(24)))
+	s.Cleared()
+	if !s.Inquire(at(24), ways).TestStack {
+		t.Fatal("its stack is not tested")
+	}
+	s.hungUp(Arrival{At: at(25.9), Late: true})
+	for now := at(25.9); !s.Inquire(now, ways).Settled; now = s.Deadline() {
+		if !s.Deadline().After(now) {
+			t.Fatalf("at %v its deadline is %v", now.Sub(start), s.Deadline().Sub(start))
+		}
+	}
+}

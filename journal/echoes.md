@@ -29,6 +29,7 @@ An echo counts once the end has refused an unknown dialog by the same method. Th
 - A live party behind a controller that accepts all three methods was billed 33 s for 50.6 s, up to its last re-INVITE, though the old code had been right by luck. It now gets one re-INVITE just before our BYE. That is not repeated and waits for no turn of a paced carrier, so without it the bill is short, within its doubt.
 - A worthless echo still marked a talking end as one that pauses, and 21 of my stories had a needless doubt of 7 to 16 s. That mark is now provisional, and a re-INVITE decides at once.
 - The added messages shifted silent seed 117 into a known kind: a pulse was lost, and the power was cut 0.1 s after its repeat, before a save that nothing waited for. A missed pulse is now saved at once. No other pinned seed failed.
+- Silent seed 8120001060 never ended. A BYE that came during a test left that test's deadline in the past, and the call stepped without a rest. The old code had the same flaw, with fewer tests to meet it.
 
 In the first 200 silent seeds, with the rule alone, bills over a second short went from 102 to 97 of 1,239, and those with a doubt from 174 to 161.
 

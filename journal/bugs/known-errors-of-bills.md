@@ -14,6 +14,8 @@
 
 The price is that an ordinary such hang-up is billed 0.75 s short, unless the anchor has had a later packet.
 
+My first version did so in every call. In recorded seed 269 a lost 200 had already put the start 0.27 s late, and the two added up to a needless doubt. A call whose start may be late now keeps the BYE's arrival, so the error is left where a stall meets such a start.
+
 **Test.** `TestByeThatAShortStallHeldBackIsNotBilledUntilItCame`.
 
 ## A first mute in a fault

@@ -12,4 +12,6 @@
 
 **Fix.** While our BYE waits behind another request, the bill stays open for up to 8 s without a fault, and each step moves its end on. The earlier attempt moved the end only by the time of a slow save, and so missed a stall between two steps. The end's own BYE, or its 200 to ours, then proves the longer time, so no needless doubt arises.
 
+My first version also took an heir's repeat of a BYE for one that had waited. In answered seed 364 the end had accepted the lost owner's, and was billed 3.4 s too long. A repeat now extends the bill only if it gets 200.
+
 **Test.** `TestTransferorIsBilledUntilItIsToldOnSlowDisks` now has 25 timings of a stall or a crash. 16 of them failed before, by 1.4 to 11.8 s.

@@ -133,6 +133,7 @@ func (s Presence) Inquire() (settled bool) {
 	next := s.Life.Inquire(s.Now, liveness.Ways{
 		Anchor: s.View.Reachable(s.Audio.Anchor.Addr()), End: !s.Path.Searching(), Direct: lasting && !s.Path.Lost() && !s.Path.Guessed,
 		Absent: !s.datagrams() && s.Path.Lost(), Untold: s.NeedsBye || queued, Queued: queued, Again: s.Queue.repeatsBye(),
+		LateStart: slices.ContainsFunc(s.Call.Legs(), func(l *Leg) bool { return l.Life.StartsLate() }),
 	})
 	s.NoteIf(next.Save, Witnessed)
 	if next.AskAnchor {

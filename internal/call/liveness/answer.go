@@ -223,6 +223,9 @@ func (e *Evidence) startInDoubt() bool {
 	return !e.Confirmed() || e.Start().Sub(e.Answer.Given) > closeEnough
 }
 
+// StartsLate reports whether the end's bill may begin well after its call did.
+func (e *Evidence) StartsLate() bool { return e.Answered() && (e.startInDoubt() || e.Answer.Delay > 0) }
+
 // start allows for a callee's first 200, or a caller's first sign, that a fault may have lost.
 func (e *Evidence) start() Moment {
 	m := Moment{e.Start(), e.Start(), e.latestStart()}

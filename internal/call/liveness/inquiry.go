@@ -300,6 +300,8 @@ type Ways struct {
 	Untold bool // Our BYE leaves with this step at the earliest.
 	Queued bool // It has so far waited behind another request.
 	Again  bool // It goes again, since an earlier owner's may never have left.
+	// LateStart says that a bill of its call may begin late, which leaves no part of Precision for an early end.
+	LateStart bool
 }
 
 // Inquiry says what an open bill needs now.
@@ -328,6 +330,7 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	if q.steppedAt, q.queued, q.again = now, ways.Queued, ways.Again; q.queued {
 		w.stayUntold(now)
 	}
+	w.bye.unwatched = w.bye.unwatched && !ways.LateStart
 	proved := w.GoneBy.Sub(w.shown()) < closeEnough
 	if w.review(now, ways, proved); ways.Untold && !q.gone() {
 		q.untoldAt, next.Save = now, proved

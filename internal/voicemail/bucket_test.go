@@ -147,6 +147,21 @@ func TestADeletionThatWaitsForS3OutlastsTheUpgrade(t *testing.T) {
 	s.await("the object is deleted", func() bool { return s.s3.Objects() == 0 })
 }
 
+func TestAMemberThatOthersHaveLeftBehindDeletesNothingFromTheBucket(t *testing.T) {
+	s := newBucketSite(t)
+	s.membersVersion.Store(3)
+	_, m := s.moved(1)
+	s.moved(2) // By a round that began under that version.
+	s.membersVersion.Store(1)
+	s.await("it knows that it is behind", func() bool { return s.members[0].has("sounds_unknown") })
+	nettest.Must(t, s.Delete(t.Context(), m))
+	if s.moved(3); s.s3.Objects() != 3 { // A round deletes before it uploads.
+		t.Fatal("the only copy is deleted")
+	}
+	s.membersVersion.Store(3)
+	s.await("the object is deleted", func() bool { return s.s3.Objects() == 2 })
+}
+
 func TestAMemberThatMayRunFromAnOldImageDoesNotExpireByItsLimit(t *testing.T) {
 	s := newSite(t, nil)
 	s.provision(directory.File{}, 30)

@@ -51,7 +51,9 @@ type site struct {
 	send     delivery.Sender
 	bucket   *bucket.Bucket
 	mayBeOld atomic.Bool
-	calls    int
+	// membersVersion is that of the list of members.
+	membersVersion atomic.Uint64
+	calls          int
 }
 
 type member struct {
@@ -113,7 +115,7 @@ func (s *site) start(i int) {
 	log, leads := storetest.Log(s.T).With("member", i), func() bool { return i == 0 }
 	k := keeper.Start(ctx, keeper.Config{
 		Self: m.Member, Dir: m.dir, KeepFree: m.keepFree, Client: s.client, Ledger: s.log, Copy: own, Leads: leads, Troubles: &m.troubles, Log: log,
-		MostFiles: m.mostFiles, Bucket: s.bucket, Wanted: func() bool { return s.dir.Load().StoresSound() },
+		MostFiles: m.mostFiles, Bucket: s.bucket, MembersVersion: s.membersVersion.Load, Wanted: func() bool { return s.dir.Load().StoresSound() },
 	})
 	mux := http.NewServeMux()
 	k.Serve(mux)

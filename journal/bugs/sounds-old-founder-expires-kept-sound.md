@@ -14,4 +14,5 @@
 
 **Cost.** After a restart of a sole member with S3, sound expires up to an hour late.
 
-**What is left.** An image that runs alone for over an hour still expires by its own limit.
+**After the hour.** An image that ran alone for longer still expired by its own limit, and so did four members that a force had left behind. Their disks cannot tell them, but the bucket can. A leader now stores the version of its list of members there, and reads it before it deletes. One whose list is older deletes nothing, and raises `sounds_unknown`.
+That costs one request for each round that deletes. The hour stays, for members that joined while S3 was down. The test is `TestAMemberThatOthersHaveLeftBehindDeletesNothingFromTheBucket`.

@@ -49,6 +49,8 @@ type Config struct {
 	Copy     ledger.Copy
 	// Leads reports whether this member leads the store. Nothing is harmed if two think so.
 	Leads func() bool
+	// MembersVersion returns that of the list of members.
+	MembersVersion func() uint64
 	// Wanted reports whether anything is provisioned that would store sound.
 	Wanted   func() bool
 	Troubles *trouble.Board

@@ -34,12 +34,14 @@ type mover struct {
 	settled  progress        // As of the last round that left nothing to do.
 	absent   int             // The files that the ledger has in the bucket, and that are not there.
 	strays   map[string]bool // The objects that this ledger knows nothing of.
+	behind   bool            // See outranked.
 }
 
 // progress changes whenever the mover may have something new to do.
 type progress struct {
 	listedAt time.Time
 	changes  int64
+	members  uint64 // The version of their list.
 	version  uint64 // The folder's.
 	noting   bool   // The ledger can say which objects are its own.
 }
@@ -58,6 +60,9 @@ func (m *mover) round(ctx context.Context) error {
 	if len(m.strays) > 0 {
 		m.Troubles.Raise(unknown, fmt.Sprintf("S3 has %d sound files that the store knows nothing of; the log names them", len(m.strays)))
 	}
+	if m.behind {
+		m.Troubles.Raise(unknown, "nothing is deleted from S3, since its object "+bucket.MarkName+" shows that the members have changed without this one")
+	}
 	return err
 }
 
@@ -65,14 +70,14 @@ func (m *mover) bucket() bucket.Bucket { return m.Bucket.In(m.folder.founding) }
 
 func (m *mover) reconcile(ctx context.Context) error {
 	// What seems absent may be an upload of the last leader's that ended after the listing.
-	if age := time.Since(m.listedAt); m.objects == nil || age > listEvery || m.absent+len(m.strays) > 0 && age > time.Minute {
+	if age := time.Since(m.listedAt); m.objects == nil || age > listEvery || (m.behind || m.absent+len(m.strays) > 0) && age > time.Minute {
 		listed, err := m.bucket().List(ctx)
 		if err != nil {
 			return err
 		}
 		m.objects, m.listedAt = listed, time.Now()
 	}
-	now, rest := progress{m.listedAt, m.changes(ctx), m.folder.Version(), m.noting()}, chore.Share(ctx, 10)
+	now, rest := progress{m.listedAt, m.changes(ctx), m.MembersVersion(), m.folder.Version(), m.noting()}, chore.Share(ctx, 10)
 	if now == m.settled {
 		return nil
 	}
@@ -81,8 +86,14 @@ func (m *mover) reconcile(ctx context.Context) error {
 		return err
 	}
 	waiting, unwanted := m.compare(wanted)
+	var unchecked error
+	if len(unwanted) > 0 || m.behind || now.members != m.settled.members {
+		if m.behind, unchecked = m.outranked(ctx, now.members); m.behind || unchecked != nil {
+			unwanted = nil
+		}
+	}
 	rest()
-	err = cmp.Or(
+	err = cmp.Or(unchecked,
 		m.inBatches(ctx, unwanted, m.bucket().Remove, func(file sounds.File) []notes.Txn {
 			delete(m.objects, file.Name())
 			return m.disown(file.Name())

@@ -50,5 +50,10 @@ func (q *Quality) Take() (received, lost uint32, jitter time.Duration) {
 	return received, lost, q.jitter
 }
 
+// Newest names the last packet, if there was any.
+func (q *Quality) Newest() (ssrc uint32, sequence uint16, heard bool) {
+	return q.ssrc, q.highest, q.started
+}
+
 // PayloadType returns that of the last packet.
 func (q *Quality) PayloadType() uint8 { return q.payloadType }

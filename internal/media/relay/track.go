@@ -19,6 +19,12 @@ func (r *Relay) followTrack(a *anchor) {
 	defer a.mu.Unlock()
 	if a.stopTrack(); track.Runs() {
 		a.conversation = r.recorder.Converse(&a.spec, r.config.Incarnation)
+		if ssrc, sequence, heard := a.quality.Newest(); heard {
+			a.conversation.Follows(true, ssrc, sequence)
+		}
+		if a.order.at != 0 {
+			a.conversation.Follows(false, a.order.ssrc, a.order.sequence)
+		}
 	}
 }
 

@@ -108,3 +108,22 @@ func TestAFinalSilenceIsListedUnlessItsSenderGoesOnReporting(t *testing.T) {
 		})
 	}
 }
+
+func TestARecordingThatBeginsInASilenceListsOnlyWhatWasLost(t *testing.T) {
+	for lost, want := range map[uint16]string{0: "[]", 50: "[{0 2000 lost caller}]"} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := &sender{ssrc: 1, sequence: 7 + lost, code: 0x20}, &sender{ssrc: 2, code: 0x30}
+			made, _ := recordFrames(t, func(frame int, c *Conversation) {
+				if frame == 0 {
+					c.Follows(true, near.ssrc, 7)
+				}
+				if c.Heard(far.next(frame, media.TypePCMU, frameSize)); frame >= 100 {
+					c.Said(near.next(frame, media.TypePCMU, frameSize))
+				}
+			})
+			if gaps := fmt.Sprint(made.Shown().Gaps); gaps != want {
+				t.Errorf("after %d lost packets the gaps are %s", lost, gaps)
+			}
+		})
+	}
+}

@@ -46,6 +46,7 @@ type Conversation struct {
 	lacked  []span  // By a mixer.
 	lacking span    // By it, unless a party who is missed turns out to have been silent.
 	senders [media.Channels]packet.Presence
+	before  [media.Channels]*heard // From Follows, until the next turn.
 	mixed   mixed
 	keyed   [media.Channels]bool // The last packet was a key's.
 }
@@ -88,13 +89,23 @@ func (c *Conversation) HeardIn(codec media.Codec, p packet.RTP) { c.take(c.far()
 
 // Reported takes the arrival of RTCP, which shows that its sender is there.
 func (c *Conversation) Reported(fromEnd bool) {
-	channel := c.far()
-	if fromEnd {
-		channel ^= 1
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.senders[channel].Sign(time.Since(c.zero))
+	c.senders[c.channelOf(fromEnd)].Sign(time.Since(c.zero))
+}
+
+// Follows names a sender's last packet before the recording. Its next one then shows whether it was silent meanwhile.
+func (c *Conversation) Follows(fromEnd bool, ssrc uint32, sequence uint16) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.before[c.channelOf(fromEnd)] = &heard{codec: media.PCMU, ssrc: ssrc, sequence: sequence, arrival: int64(time.Since(c.zero) / sampleTime)}
+}
+
+func (c *Conversation) channelOf(fromEnd bool) uint8 {
+	if fromEnd {
+		return c.far() ^ 1
+	}
+	return c.far()
 }
 
 // far is the channel of what the end is sent.
@@ -155,6 +166,9 @@ func (c *Conversation) turn(goesOn bool) {
 	deaf := len(c.waiting[0])+len(c.waiting[1]) == 0
 	for i := range c.channels {
 		c.channels[i].packets, c.waiting[i] = c.waiting[i], c.channels[i].packets[:0]
+		if p := c.before[i]; p != nil {
+			c.channels[i].newest, c.channels[i].covered, c.channels[i].reached, c.before[i] = *p, p.arrival, p.arrival, nil
+		}
 		c.channels[i].keyed = c.keyed[i]
 		c.channels[i].unsure = goesOn && len(c.channels[i].packets) == 0 && (deaf || c.channels[i].unsure)
 	}

@@ -216,7 +216,7 @@ func (c recordedCall) judgeSpeaker(r *Recording, e *end, runs []trace.Run) {
 	}
 	if !c.rearranged && e.Audio.Accepted > 0 { // It spoke from the file's start to its end.
 		start, end := r.at(0), min(r.at(r.LengthMS), c.Ended)
-		before := uint32(max(0, start.Sub(e.Answered)) / undisturbed)
+		before := uint32(max(0, int64(e.Early)+int64(start.Sub(e.Answered)/undisturbed)))
 		runs = slices.Concat([]trace.Run{{To: start, Last: before}}, runs, []trace.Run{{From: end, First: e.sentBy(end) + 1}})
 	}
 	for i := 1; i < len(runs); i++ {

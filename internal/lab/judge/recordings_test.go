@@ -40,10 +40,23 @@ func (y *story) supervised(from, to float64) *judge.Recording {
 	return r
 }
 
+// afterEarlyMedia has the end send 5 s before its answer. Its file begins with a silence, in which it sent so many packets.
+func (y *story) afterEarlyMedia(lost uint32) {
+	const early = 250
+	r, e := y.record(1, 5), y.ends[movedEnd]
+	if r.Runs[0] = r.Runs[0][1:]; lost == 0 {
+		r.Gaps = nil
+	}
+	run := &r.Runs[0][0]
+	run.First, run.Last = early+lost+1, early+lost+1+run.Last-run.First
+	e.Early, e.Audio.Sent = early, uint64(run.Last)
+}
+
 func TestARecordingNeedsNoStampThatWasNeverSent(t *testing.T) {
 	for name, doctor := range map[string]func(*story){
-		"a supervised call": func(y *story) { y.supervised(5, 5) },
-		"a retrieval":       func(y *story) { y.record(5, 5); y.calls[1].Kind, y.observed.Recordings = trace.Retrieval, nil },
+		"a supervised call":           func(y *story) { y.supervised(5, 5) },
+		"a retrieval":                 func(y *story) { y.record(5, 5); y.calls[1].Kind, y.observed.Recordings = trace.Retrieval, nil },
+		"a silence after early media": func(y *story) { y.afterEarlyMedia(0) },
 		"a browser's handshake": func(y *story) {
 			r := y.record(5, 5)
 			r.Runs[0] = r.Runs[0][1:]
@@ -61,6 +74,7 @@ func TestARecordingNeedsNoStampThatWasNeverSent(t *testing.T) {
 func init() {
 	broken = append(broken, []doctored{
 		{"recording that lacks more than a second", scenario.RecordingGap, func(y *story) { y.record(5, 6.1) }},
+		{"recording that lacks over a second after early media", scenario.RecordingGap, func(y *story) { y.afterEarlyMedia(55) }},
 		{"recording that resumes late", scenario.RecordingGap, func(y *story) { y.record(3, 7.2); y.pause(3, 6) }},
 		{"recording that ends early", scenario.RecordingGap, func(y *story) { r := y.record(5, 5); r.Runs[0] = r.Runs[0][:1]; r.LengthMS = r.Gaps[0].OffsetMS }},
 		{"gap that is not listed", scenario.WrongRecordings, func(y *story) { y.record(5, 5.5).Gaps = nil }},

@@ -156,6 +156,8 @@ type End struct {
 	Status   int            `json:"status"`
 	Cause    Cause          `json:"cause"`
 	Audio    Counts         `json:"audio"`
+	// Early counts the packets that it had sent when it was answered.
+	Early uint64 `json:"early,omitempty"`
 }
 
 // Counts are one end's audio packets.

@@ -71,6 +71,7 @@ func (l *Leg) Answer() {
 		return
 	}
 	l.state, l.Status, l.Answered = answered, sip.StatusOK, l.agent.World.Now().Add(l.agent.Habits.RTT)
+	l.Early = l.Stream.Counts().Sent
 	l.sendOK(l.session.remote)
 }
 

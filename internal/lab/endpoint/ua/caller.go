@@ -52,6 +52,7 @@ func (l *Leg) dialled(c *client, r reply) {
 		slices.Reverse(l.routes)
 		usable := l.accepted(c, r.Message)
 		l.state, l.inviting, l.Status, l.Answered = confirmed, false, r.status, l.agent.World.Now()
+		l.Early = l.Stream.Counts().Sent
 		l.changed()
 		if !usable {
 			l.HangUp(trace.Gone)

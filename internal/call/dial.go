@@ -386,8 +386,8 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 		failure = routing.Unavailable // The trunk moved meanwhile: the carrier refused our old address, not the call.
 		b.Forget(l.Trunk, l.Path.Flow)
 	}
-	if !routing.FailsOver(res.StatusCode) && !hasStalled(l) { // One that has stalled may only have given up.
-		d.endStalls(s, l)
+	if !routing.FailsOver(res.StatusCode) {
+		d.refusedBeside(s, l)
 	}
 	d.failed(s, l, failure, routing.FailsOver(res.StatusCode))
 	if l.IsPhone() && (res.StatusCode == sipgo.StatusGlobalBusyEverywhere || res.StatusCode == sipgo.StatusGlobalDecline) {

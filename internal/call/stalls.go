@@ -17,6 +17,8 @@ const (
 	stallTime = 10 * time.Second
 	// The INVITE is first repeated stallAsks times, askAgain apart, in case a 180 was lost or went to an earlier owner.
 	stallAsks = 2
+	// lastChance follows the callee's refusal on the spare, which the slow call itself may have caused.
+	lastChance = 20 * time.Second
 )
 
 // stall is the wait for one leg's progress. An heir begins it anew.
@@ -24,6 +26,8 @@ type stall struct {
 	leg   LegID
 	until time.Time // Zero once the wait is over.
 	asks  int
+	// refused says that the callee has refused the spare.
+	refused bool
 }
 
 // Deadline is when the hunt next needs a step; zero for never.
@@ -63,6 +67,8 @@ func (d *dialler) watchStalls(s *step) {
 		case l == nil || !mayStall(l):
 			w.until = time.Time{}
 		case !txn.Expired(&w.until, s.TakenUntil()):
+		case w.refused:
+			s.leave(l)
 		case w.asks < stallAsks:
 			w.until, w.asks = s.Now.Add(askAgain), w.asks+1
 			l.Out.Ask(s.On(l))
@@ -88,7 +94,7 @@ func (d *dialler) stalled(s *step, l *leg.Leg) {
 	s.Note(leg.Learnt)
 }
 
-// endStalls is for a leg that has shown what becomes of the call. Those that were tried beside it are cancelled.
+// endStalls is for a leg that has shown progress. Those that were tried beside it are cancelled.
 func (d *dialler) endStalls(s *step, l *leg.Leg) {
 	if !mayStall(l) {
 		return
@@ -98,6 +104,20 @@ func (d *dialler) endStalls(s *step, l *leg.Leg) {
 	for _, other := range s.Legs {
 		if other != l && mayStall(other) && other.Place.Branch == l.Place.Branch {
 			s.leave(other)
+		}
+	}
+}
+
+// refusedBeside is for a leg whose callee has refused. Those that have stalled get a last chance, unless it is one itself
+// and may only have given up.
+func (d *dialler) refusedBeside(s *step, l *leg.Leg) {
+	if !mayStall(l) || hasStalled(l) {
+		return
+	}
+	for _, other := range s.Legs {
+		if hasStalled(other) && other.Place.Branch == l.Place.Branch {
+			w := d.stallOf(other)
+			w.refused, w.until = true, s.Now.Add(lastChance)
 		}
 	}
 }

@@ -55,13 +55,24 @@ func TestASlowTrunkKeepsTheCallThatItsSpareCannotTake(t *testing.T) {
 	})
 }
 
-func TestTheCalleesRefusalOnTheSpareEndsAStalledCall(t *testing.T) {
-	scripted(t, func(w *world) {
-		a, stalled, spare := w.stallsAtFirstTrunk()
-		spare.Refuse(486, "")
-		w.refused(a, 486, "busy")
-		w.clears(stalled)
-	})
+func TestTheCalleesRefusalOnTheSpareEndsAStalledCallOnlyAfterAWhile(t *testing.T) {
+	for _, answers := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			a, stalled, spare := w.stallsAtFirstTrunk()
+			spare.Refuse(486, "")
+			w.wait(19 * time.Second)
+			if answers {
+				stalled.Ring()
+				w.wait(10 * time.Second)
+				stalled.Answer()
+				w.talks(a, stalled)
+				return
+			}
+			w.wait(time.Second)
+			w.refused(a, 486, "busy")
+			w.clears(stalled)
+		})
+	}
 }
 
 func TestALostRingingIsNoStall(t *testing.T) {

@@ -45,6 +45,8 @@ func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 	c.restart(current, "s3")
 	c.run(current, finish, 1, "s4 runs a release")
 	c.run(current, restore, 1, "stayline upgrade finish")
+	c.write("newer.yaml", "tenants: [{name: acme, domain: acme.test, max_calls: 0}]\n")
+	c.run(current, "apply newer.yaml --dir .", 2, "stayline upgrade finish")
 
 	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGSTOP))
 	c.run(current, finish, 1, "s4 does not answer")
@@ -55,6 +57,7 @@ func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 		c.run(current, finish, 0, highest)
 	}
 	c.run(current, restore, 0, "")
+	c.run(current, "apply newer.yaml --dir .", 0, "")
 
 	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGCONT))
 	c.expectShutOut("s4")

@@ -99,12 +99,31 @@ func (v *View) LeaderRank(place Place) int {
 		return s.Sound() || slices.ContainsFunc(v.SortedAddresses(), func(a Address) bool { return a.Holder == s.Incarnation })
 	}
 	switch {
+	case v.DrainsSite(place):
+		return amongIdle
 	case place.Site == "" || slices.ContainsFunc(near, works):
 		return nearWork
 	case len(near) == 0:
 		return alone
 	}
 	return amongIdle
+}
+
+// DrainsSite reports whether all the servers of the place's site are being drained, and one elsewhere can take their work.
+func (v *View) DrainsSite(place Place) bool {
+	var drains, relieved bool
+	for _, s := range v.Servers {
+		switch {
+		case s.Fenced:
+		case AsAnchor.Rank(place, s.Place) > 0:
+			relieved = relieved || s.Sound()
+		case !s.Draining:
+			return false
+		default:
+			drains = true
+		}
+	}
+	return place.Site != "" && drains && relieved
 }
 
 // Transits returns the members that may carry the traffic between two servers while their sites are cut apart. That is

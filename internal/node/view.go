@@ -35,6 +35,7 @@ func (n *node) mirror(ctx context.Context) error {
 		n.store.NoteLevel(view.Level)
 		if voter := n.member.Load(); voter != nil {
 			voter.SetLeaderRank(view.LeaderRank(n.place()))
+			voter.SetLeaving(view.DrainsSite(n.place()))
 		}
 		n.store.ShareWith(len(view.Servers))
 		close(n.changed)

@@ -195,6 +195,9 @@ func (m *Member) Resign(ctx context.Context) (err error) {
 // SetLeaderRank says how well the member's place suits the leader. The leadership passes to a member of a lower rank.
 func (m *Member) SetLeaderRank(rank int) { m.site.rank.Store(int32(rank)) }
 
+// SetLeaving says whether the member's place is being given up on purpose. A leader then does not wait to see if its rank lasts.
+func (m *Member) SetLeaving(leaving bool) { m.site.leaving.Store(leaving) }
+
 // describe returns the root's report and then the ledger's.
 func (m *Member) describe(context.Context, struct{}) (reports []report, _ error) {
 	for _, log := range m.site.logs {

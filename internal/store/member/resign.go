@@ -15,6 +15,9 @@ const (
 	slowFor   = 2 * time.Second
 )
 
+// rankTime is how soon a leader has heard the rank that a view has given to the other members.
+const rankTime = 3 * healthEvery / 2
+
 // resign hands leadership to the live member with a quick disk and the best place. It does nothing on a follower or a lone member.
 func (m *supervisor) resign(ctx context.Context) error {
 	r := m.running()
@@ -43,7 +46,7 @@ func (m *supervisor) resignIfSlow(ctx context.Context, r server) {
 		slow := m.leadsSlowly(r)
 		if !slow && !m.leadsFromAfar(r) {
 			quick = time.Now()
-		} else if time.Since(quick) > slowFor {
+		} else if time.Since(quick) > slowFor || m.leaving.Load() && time.Since(quick) > rankTime {
 			step, cancel := m.patiently(ctx)
 			if slow {
 				m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))

@@ -42,6 +42,7 @@ type site struct {
 	health   health
 	paced    atomic.Pointer[pace]
 	rank     atomic.Int32
+	leaving  atomic.Bool
 	logs     []*supervisor // The root's, and then the ledger's.
 	tasks    sync.WaitGroup
 }

@@ -44,6 +44,7 @@ func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Ca
 	invite.SIP.Caller = &caller
 	e.Reach.NoteInvite(invite.Call, invite.SIP.Flow)
 	e.Mover.NoteInvite(invite.Call, invite.SIP.Flow, true)
+	e.Mover.NoteReceived(invite.Call, invite.SIP.Flow, request)
 	if caller.Trunk == "" {
 		invite.SIP.Near = invite.SIP.Flow.Local.Addr()
 		e.place(invite, e.Self)

@@ -36,7 +36,8 @@ type Mover struct {
 	// wereCutOff are the nodes whose ends fell silent, and that have not been steady since.
 	wereCutOff map[ident.NodeName]bool
 	// invites are the unanswered ones. Many phones give one up if a move cuts its flow, so such a move waits for a lull.
-	invites map[connectedCall]openInvite
+	invites    map[connectedCall]openInvite
+	lateOffers map[callAt]lateOffer
 }
 
 type departure struct {
@@ -48,7 +49,7 @@ type departure struct {
 func NewMover(addresses *Addresses, connections Connections) *Mover {
 	return &Mover{
 		Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]openInvite{},
-		wereCutOff: map[ident.NodeName]bool{},
+		wereCutOff: map[ident.NodeName]bool{}, lateOffers: map[callAt]lateOffer{},
 	}
 }
 
@@ -140,9 +141,9 @@ func (m *Mover) depart(d *departure) {
 	}
 }
 
-// awaitsHeir reports whether an order is for a connection that has been left.
+// awaitsHeir reports whether an order is for a connection that has been left, or would draw an answer that the move holds up.
 func (m *Mover) awaitsHeir(order peer.ToHolder) bool {
-	return m.departures[order.IP] != nil && order.Send != nil && order.Send.Flow.Transport.Reliable()
+	return m.departures[order.IP] != nil && order.Send != nil && (order.Send.Flow.Transport.Reliable() || m.makesOffer(order.Send))
 }
 
 // cutByMove reports whether a flow would break if its address were handed over now.

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"net/netip"
 	"time"
@@ -220,12 +219,13 @@ func (o *Orders) answer(order peer.ToHolder, anchor netip.AddrPort, err error) {
 
 // noteSent reads only the start line, so any final response counts. That at worst ends a wait early.
 func (o *Orders) noteSent(packet sip.Packet) {
-	id := cmp.Or(packet.Tagged, packet.Call)
+	id := callOf(&packet).id
 	if isInvite(packet) {
 		o.OnInvite(id, packet.Flow)
 		o.Mover.NoteInvite(id, packet.Flow, true)
 	} else if status, ok := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); ok && !bytes.HasPrefix(status, []byte("1")) {
 		o.Mover.NoteInvite(id, packet.Flow, false)
+		o.Mover.noteOffer(&packet)
 	}
 }
 

@@ -48,6 +48,9 @@ func (m *Mover) NoteInvite(id ident.CallID, flow sip.Flow, open bool) {
 
 // NoteReceived is called for each message of a call from an end.
 func (m *Mover) NoteReceived(id ident.CallID, flow sip.Flow, message sipgo.Message) {
+	if request, ok := message.(*sipgo.Request); ok {
+		m.noteRequest(id, flow, request)
+	}
 	if response, ok := message.(*sipgo.Response); ok && !response.IsProvisional() && response.CSeq().MethodName == sipgo.INVITE {
 		open := response.StatusCode == sipgo.StatusRequestPending // Then the end's own is.
 		if m.NoteInvite(id, flow, open); open && m.mayHaveBackedOff(flow.Local.Addr()) {
@@ -75,7 +78,7 @@ func (m *Mover) Lull(ip netip.Addr) bool {
 		held.busyUntil = m.Now().Add(moveOffTime)
 	}
 	m.addresses.held[ip] = held
-	return (m.Now().Sub(held.wantedSince) > longestWait || !cuts && !m.Now().Before(held.busyUntil)) && !m.Now().Before(held.neededUntil)
+	return (m.Now().Sub(held.wantedSince) > longestWait || !cuts && !m.awaitsAnswer(ip) && !m.Now().Before(held.busyUntil)) && !m.Now().Before(held.neededUntil)
 }
 
 // wouldCut reports whether a move of the address would cost an open INVITE.
@@ -108,5 +111,8 @@ func (m *Mover) Needed() (longest time.Duration) {
 func (m *Mover) ForgetInvites() {
 	maps.DeleteFunc(m.invites, func(call connectedCall, invite openInvite) bool {
 		return !m.addresses.Holds(call.flow.Local.Addr()) || m.Now().Sub(invite.since) > longestRing
+	})
+	maps.DeleteFunc(m.lateOffers, func(call callAt, offer lateOffer) bool {
+		return !m.addresses.Holds(call.ip) || m.Now().Sub(offer.askedAt) > longestRing
 	})
 }

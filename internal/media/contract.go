@@ -118,6 +118,11 @@ func (s *Spec) Breaks() (b Breaks) {
 // EndIn reports whether any of the breaks is missing from the later ones.
 func (b Breaks) EndIn(later Breaks) bool { return b&^later != 0 }
 
+// OnlyRelays reports whether the anchor does nothing but pass audio on.
+func (s *Spec) OnlyRelays() bool {
+	return !s.Music.On && !s.WebRTC.On() && s.Codecs == (Codecs{}) && s.Track == (Track{})
+}
+
 // Outranks reports whether the Spec must stay when another of the same call comes after it.
 func (s *Spec) Outranks(later *Spec) bool {
 	return s.Epoch > later.Epoch || s.Epoch == later.Epoch && later.Unclaimed && !s.Unclaimed
@@ -289,7 +294,7 @@ type Relay interface {
 	SetView(view *cluster.View)
 	// Hold starts to serve an address.
 	Hold(ip netip.Addr) error
-	// Release takes no more orders for an address, and passes what arrives for it to the heir, if there is one.
+	// Release ends the holding of an address, and passes what arrives for it to the heir, if there is one.
 	// For a second at most, its anchors relay on what the heir cannot relay yet.
 	Release(ip netip.Addr, heir ident.Incarnation)
 	// Reserve keeps Allocate from anchors that stored calls name, for a minute.
@@ -298,6 +303,8 @@ type Relay interface {
 	Allocate(ip netip.Addr, call ident.CallID) (netip.AddrPort, error)
 	// Install opens, reopens or changes an anchor. One whose Owner has been fenced for a minute is removed.
 	Install(spec Spec) error
+	// Amend is Install for an address that has been released, while its anchors relay on. The heir needs the order too.
+	Amend(spec Spec)
 	// Bridging reports whether any anchor on a held address joins an end to a peer.
 	Bridging() bool
 	// Ask has an open anchor make a Report at once.

@@ -75,6 +75,9 @@ func (r *relay) Release(ip netip.Addr, _ ident.Incarnation) {
 	}
 }
 
+// Amend has nothing to change, since no anchor here outlasts its address.
+func (r *relay) Amend(media.Spec) {}
+
 func (r *relay) Reserve(anchors []netip.AddrPort) {
 	for _, at := range anchors {
 		r.reserved[at] = r.in.world.now + reservation

@@ -121,15 +121,24 @@ func (r *Relay) Install(spec media.Spec) error {
 	case a.spec.Call != spec.Call && a.state == installed:
 		return media.ErrTaken
 	}
+	return r.open(a, &spec)
+}
+
+// open gives an anchor its orders. It is called under the relay's lock.
+func (r *Relay) open(a *anchor, spec *media.Spec) error {
 	if err := r.engine.Open(spec.Anchor); err != nil {
 		return err
 	}
 	opens, music := a.state != installed, a.spec.Music
-	if err := a.install(&spec, r.now(), r.changes.Load()+1, r.names); err != nil {
+	if err := a.install(spec, r.now(), r.changes.Load()+1, r.names); err != nil {
 		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
 	}
-	r.passReserve(a)
-	r.noteOrder(a)
+	if t := r.tenures[a.at.Addr()]; t.held {
+		r.passReserve(a)
+		r.noteOrder(a)
+	} else if span := r.permitTime(); span > 0 {
+		a.release(t.unmovedAt() + span)
+	}
 	if opens {
 		r.recall(a)
 		openAnchors.Inc()

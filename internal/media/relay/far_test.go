@@ -160,3 +160,18 @@ func TestAFarHeirsOrderEndsTheOldAnchorWithinThePermitsTime(t *testing.T) {
 		})
 	}
 }
+
+func TestACallAnsweredWhileItsAddressIsBetweenFarHoldersIsHeardAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newFarSites(t)
+	old := f.old[0]
+	f.a, f.b = f.end(old, 103), f.end(old, 104)
+	f.a.spec.Peer, f.b.spec.Peer = f.b.spec.Anchor, f.a.spec.Anchor
+	old.Release(old.ip, f.heirs[0].config.Incarnation)
+	old.Amend(f.a.spec)
+	old.Amend(f.b.spec)
+	f.talk(4 * crossing)
+	if len(f.transits) != len(f.spoken) || slices.Max(f.transits) > 0 {
+		t.Errorf("%d packets were sent, and these are their times on the way: %v", len(f.spoken), f.transits)
+	}
+}

@@ -56,6 +56,20 @@ func (p *place) yields(now time.Duration) bool {
 	return p.epoch == p.released || p.epoch == p.released+1 && now < p.handover.until
 }
 
+// Amend implements media.Relay. An anchor that plays, records or shakes hands keeps state that the heir would lack, so it waits for that.
+func (r *Relay) Amend(spec media.Spec) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a, p := r.anchors.Get(spec.Anchor), r.routes.Load().place(spec.Anchor.Addr())
+	if a == nil || p == nil || !p.yields(r.now()) || !spec.OnlyRelays() {
+		return
+	}
+	promised := a.state == released && a.promisedTo == spec.Call && !a.spec.Anchor.IsValid()
+	if promised || a.state == installed && a.spec.Call == spec.Call && a.spec.OnlyRelays() && !a.spec.Outranks(&spec) {
+		_ = r.open(a, &spec) // The heir gets the same order, and answers it.
+	}
+}
+
 // heir is the next holder of a place that yields.
 func (r *routes) heir(p *place) link.Peer {
 	if p.epoch == p.released {

@@ -216,3 +216,28 @@ func TestAnAddressThatComesBackSoonTakesTheSourceThatItsCallHasStored(t *testing
 	a.reopenAt(x)
 	s.clock.carries(b, a)
 }
+
+func TestALateOrderToTheLastHolderDoesNotUndoOneToTheHeir(t *testing.T) {
+	inOverlap(t, func(_, _ *media.Spec) {}, func(o overlap) {
+		last, open := o.moved.holder, o.moved.spec
+		o.moved.spec.Mute = true
+		o.moved.reopenAt(o.z)
+		last.Amend(open)
+		o.drops(o.stayed, o.moved)
+	})
+}
+
+func TestTheLastHolderOpensNoAnchorThatWasRemovedOrIsAnothers(t *testing.T) {
+	s := newSteppedSite(t)
+	x, z := s.server(), s.server()
+	removed, _ := s.call(x, x)
+	x.Remove(removed.spec.Anchor, removed.spec.Call, removed.spec.Epoch)
+	promised := s.end(x, 103)
+	promised.spec.Call = "another"
+	x.Release(x.ip, z.config.Incarnation)
+	for _, e := range []*end{removed, promised} {
+		if x.Amend(e.spec); x.anchors.Get(e.spec.Anchor).state == installed {
+			t.Errorf("the anchor of %s is open", e.spec.Call)
+		}
+	}
+}

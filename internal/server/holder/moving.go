@@ -123,6 +123,11 @@ func (m *Mover) handAddress(address cluster.Address, heir ident.Incarnation) {
 	m.connections.Leave(d.ip, func() { m.Loop.Post(func() { m.depart(d) }) })
 }
 
+// justGave reports whether this server is the address's last holder.
+func (a *Addresses) justGave(ip netip.Addr) bool {
+	return a.given[ip] != 0 && a.View.Addresses[ip].Epoch <= a.given[ip]+1 && !a.Holds(ip)
+}
+
 // Shipped gives a server of the base level the receipt for which it waits. Its connections go on from their marks.
 func (m *Mover) Shipped(from ident.Incarnation, shipment peer.Shipment) {
 	m.SendPeer(from, peer.Message{Shipment: &peer.Shipment{Ticket: shipment.Ticket}})

@@ -67,6 +67,10 @@ func NewOrders(cfg OrdersConfig) *Orders { return &Orders{OrdersConfig: cfg} }
 
 // Submit carries out an order, passes it to the address's holder, or keeps it until there is one.
 func (o *Orders) Submit(order peer.ToHolder) {
+	// Until the heir has its orders, a call that is answered or resumed is relayed where its address was.
+	if order.Install != nil && o.Addresses.justGave(order.IP) && o.accepts(order) {
+		o.Relay.Amend(*order.Install)
+	}
 	if o.dispatch(order) {
 		return
 	}

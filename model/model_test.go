@@ -100,3 +100,15 @@ func TestEveryRuleOfLendingIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestNoLastHolderRelaysAfterAHoldIsConfirmed(t *testing.T) { wantSafe(t, search(t, "moves.pml")) }
+
+func TestEveryRuleOfAMoveIsNeeded(t *testing.T) {
+	for _, rule := range []string{"WAITING", "AFFIRMATION", "DIGEST"} {
+		t.Run(rule, func(t *testing.T) {
+			if output := search(t, "moves.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
+				t.Fatal(output)
+			}
+		})
+	}
+}

@@ -145,7 +145,7 @@ func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 	case a.prompting() || a.ringing.insists(w.now):
 		a.recordHeard(e.Data)
 		return false
-	case !a.order.admits(e.Data, w.now):
+	case a.order.overtaken(e.Data, a.orders.clockRate, w.now), !a.order.admits(e.Data, w.now):
 		stale.Inc()
 		return false
 	default:

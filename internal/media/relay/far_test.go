@@ -32,6 +32,7 @@ type farSites struct {
 	lane     lane
 	// transits has the time that each packet of a took to reach b.
 	transits []time.Duration
+	heard    []uint16
 	spoken   map[uint16]time.Duration
 
 	mu   sync.Mutex
@@ -83,7 +84,17 @@ func (f *farSites) addLine(to *server, at ident.Endpoint) {
 }
 
 // talk has a send for a time, and notes what b hears.
-func (f *farSites) talk(length time.Duration) {
+func (f *farSites) talk(length time.Duration) { f.pass(length, f.speak) }
+
+// wait is the same with a silent.
+func (f *farSites) wait(length time.Duration) { f.pass(length, func() {}) }
+
+func (f *farSites) speak() {
+	f.enter(link.Entry{Kind: link.Arrival, From: f.a.at(), To: f.a.spec.Anchor, Data: f.a.next()})
+	f.spoken[f.a.sequence] = f.clock.now()
+}
+
+func (f *farSites) pass(length time.Duration, each func()) {
 	for range length / packetTime {
 		f.mu.Lock()
 		for ; len(f.wire) > 0 && f.wire[0].due <= f.clock.now()+tick; f.wire = f.wire[1:] {
@@ -91,12 +102,12 @@ func (f *farSites) talk(length time.Duration) {
 		}
 		f.mu.Unlock()
 		f.clock.pass(0)
-		f.enter(link.Entry{Kind: link.Arrival, From: f.a.at(), To: f.a.spec.Anchor, Data: f.a.next()})
-		f.spoken[f.a.sequence] = f.clock.now()
+		each()
 		f.clock.pass(tick) // A reopened anchor gathers.
 		f.enter()
 		f.clock.pass(0)
 		for data, _ := f.b.receive(tick); data != nil; data, _ = f.b.receive(tick) {
+			f.heard = append(f.heard, packet.RTP(data).Sequence())
 			f.transits = append(f.transits, (f.clock.now() - f.spoken[packet.RTP(data).Sequence()]).Round(packetTime))
 		}
 		f.clock.elapsed.Add(int64(packetTime - tick))
@@ -173,5 +184,36 @@ func TestACallAnsweredWhileItsAddressIsBetweenFarHoldersIsHeardAtOnce(t *testing
 	f.talk(4 * crossing)
 	if len(f.transits) != len(f.spoken) || slices.Max(f.transits) > 0 {
 		t.Errorf("%d packets were sent, and these are their times on the way: %v", len(f.spoken), f.transits)
+	}
+}
+
+// A sender catches up after a stall just as the network moves its anchor's address, so all but its oldest packet reach the heir.
+// The last holder is a moment slower.
+func TestALastHolderDeliversNoPacketThatAFarHeirMayHaveOvertaken(t *testing.T) {
+	t.Parallel()
+	const stall = 12
+	f := newFarSites(t)
+	f.a, f.b = connect(f.end(f.old[0], 103), f.end(f.old[0], 104))
+	f.moveAddresses()
+	f.a.reopenAt(f.heirs[0])
+	f.b.reopenAt(f.heirs[0])
+	f.wait(stall * packetTime)
+	oldest := link.Entry{Kind: link.Arrival, From: f.a.at(), To: f.a.spec.Anchor, Data: f.a.next()}
+	f.entrance = f.heirs[0]
+	for range stall - 2 {
+		f.speak()
+	}
+	f.talk(packetTime)
+	f.entrance = f.old[0]
+	f.enter(oldest)
+	f.entrance = f.heirs[0]
+	f.talk(4 * crossing)
+	for i, sequence := range f.heard {
+		if newest := slices.Max(f.heard[:i+1]); newest-sequence >= overtakenBy {
+			t.Fatalf("packet %d followed %d: %v", sequence, newest, f.heard)
+		}
+	}
+	if f.heard[len(f.heard)-1] != f.a.sequence {
+		t.Errorf("the audio has stopped: %v", f.heard)
 	}
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"stayline/internal/media/packet"
@@ -12,14 +13,38 @@ const (
 	overtakenBy = 8
 	// After restartAfter without a newer packet, the sender is taken to have restarted its sequence.
 	restartAfter = 3 * staleAfter
+	// A far heir may have delivered overtakenBy later packets once one is sharedLag behind its stream's timestamps.
+	// Lateness that outlasts burstTime is no backlog, but a longer way.
+	sharedLag, burstTime = 150 * time.Millisecond, 40 * time.Millisecond
 )
 
 // order is the newest RTP packet that an anchor has delivered. A stream can reach an anchor by two ways
 // at once, for a moment: through an old holder in a drain, or when its lane passes to another thread.
 type order struct {
-	ssrc     uint32
-	sequence uint16
-	at       time.Duration
+	ssrc, timestamp uint32
+	sequence        uint16
+	// shared says that an heir may be delivering the same stream. Only then is lag kept, which is how late the packet was.
+	shared bool
+	at     time.Duration
+	lag    time.Duration
+	lateAt time.Duration // When the present run of late packets began; 0 for none.
+}
+
+// overtaken reports whether the packet is so late that an heir may have delivered much newer ones, of which this anchor cannot know.
+func (o *order) overtaken(p packet.RTP, clockRate uint32, now time.Duration) bool {
+	ahead := int32(p.Timestamp() - o.timestamp)
+	if !o.shared || o.at == 0 || p.SSRC() != o.ssrc || ahead <= 0 { // The packets of one key share a timestamp.
+		return false
+	}
+	lag := max(0, o.lag+now-o.at-time.Duration(ahead)*time.Second/time.Duration(cmp.Or(clockRate, 8000)))
+	if lag > sharedLag {
+		if o.lateAt = cmp.Or(o.lateAt, now); now-o.lateAt < burstTime {
+			return true
+		}
+		lag = 0
+	}
+	o.lag, o.lateAt = lag, 0
+	return false
 }
 
 // admits reports whether the packet should be delivered.
@@ -27,6 +52,6 @@ func (o *order) admits(p packet.RTP, now time.Duration) bool {
 	if behind := int16(o.sequence - p.Sequence()); behind > 0 && o.at != 0 && p.SSRC() == o.ssrc && now-o.at < restartAfter {
 		return behind < overtakenBy
 	}
-	*o = order{p.SSRC(), p.Sequence(), now}
+	o.ssrc, o.timestamp, o.sequence, o.at = p.SSRC(), p.Timestamp(), p.Sequence(), now
 	return true
 }

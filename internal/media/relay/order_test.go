@@ -73,3 +73,28 @@ func TestBundlesWaitOnlyForAPassThatFollowsAndKeepTheirAge(t *testing.T) {
 		t.Error("a bundle that has waited through a freeze may be sent")
 	}
 }
+
+func TestASharedAnchorDropsABacklogButNotAPauseOrALongerWay(t *testing.T) {
+	const ms = time.Millisecond
+	for name, steps := range map[string][]struct {
+		spoken, at time.Duration
+		dropped    bool
+	}{
+		"a backlog":    {{20 * ms, 240 * ms, true}, {80 * ms, 240 * ms, true}, {100 * ms, 240 * ms, false}},
+		"one in parts": {{20 * ms, 120 * ms, false}, {40 * ms, 240 * ms, true}},
+		"a pause":      {{900 * ms, 900 * ms, false}},
+		"a key":        {{0, 200 * ms, false}, {220 * ms, 220 * ms, false}},
+		"a longer way": {{20 * ms, 220 * ms, true}, {40 * ms, 240 * ms, true}, {60 * ms, 260 * ms, false}, {80 * ms, 280 * ms, false}},
+	} {
+		o := order{shared: true, at: time.Second}
+		for i, step := range steps {
+			p := make(packet.RTP, 12)
+			p.SetSequence(uint16(i + 1))
+			p.SetTimestamp(uint32(step.spoken / ms * 8))
+			at := time.Second + step.at
+			if dropped := o.overtaken(p, 0, at) || !o.admits(p, at); dropped != step.dropped {
+				t.Errorf("%s: packet %d is dropped: %t", name, i, dropped)
+			}
+		}
+	}
+}

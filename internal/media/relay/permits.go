@@ -41,7 +41,7 @@ func (r *Relay) permitTime() time.Duration {
 func (a *anchor) release(until time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.permit = (permit{}); a.spec.Breaks() == 0 && !a.spec.Holds {
+	if a.permit, a.order.shared = (permit{}), true; a.spec.Breaks() == 0 && !a.spec.Holds {
 		a.permit = permit{digestOf(a.spec), until}
 	}
 }

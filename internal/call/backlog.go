@@ -27,5 +27,6 @@ func (e *Effects) OnlyTalks() bool {
 // Follow puts the effects of the step before ahead of these, for one save to stand for both.
 func (e *Effects) Follow(earlier Effects) {
 	e.Deferrable = e.Deferrable && earlier.Deferrable
+	e.FirstAudio, e.SaveAside = false, false // The anchors have the earlier step's changes too.
 	e.Send, e.Ask, e.Locate = append(earlier.Send, e.Send...), append(earlier.Ask, e.Ask...), append(earlier.Locate, e.Locate...)
 }

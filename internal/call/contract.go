@@ -239,6 +239,9 @@ type Effects struct {
 	// FirstAudio says that the anchors need not wait for the save, since all that is new in them is a caller's first answer.
 	// An heir that lacks it asks the caller again.
 	FirstAudio bool
+	// SaveAside says that the save is only of an anchor's report, and that the call should not wait for it: its audio needs
+	// an answer that is due.
+	SaveAside bool
 	// SaveSoon stores it within a second, and nothing waits for that.
 	SaveSoon bool
 	// Count asks for a Counted after the save.

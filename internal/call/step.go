@@ -130,7 +130,11 @@ func (c *call) Step(env *Env, event Event) Effects {
 	}
 	s.Script.take(s, event)
 	s.Recorders.take(s, event)
-	return s.settle()
+	out := s.settle()
+	if _, report := event.(Reported); report && out.Deferrable && s.OnlyWitnessed() {
+		out.SaveAside = c.AwaitsAnswer()
+	}
+	return out
 }
 
 func (s *step) received(e Received) {

@@ -31,14 +31,8 @@ func TestAnEmergencyCallWithALateOfferHasAudioBeforeItsAckIsSaved(t *testing.T) 
 // No packet of the caller shows the anchor where it is, as when it is silent or its audio is not at its signalling's address.
 func TestAPlainLateOfferHasAudioBeforeItsAckIsSaved(t *testing.T) {
 	tell(t, func(s *stage) {
-		link := &stream{party: s.alice, patient: true, port: 40000}
-		s.alice.stream, s.alice.Flows, s.alice.Quirks.LateOffer = link, []ua.Flow{link}, true
-		link.connect()
-		s.pause(time.Second)
-		caller := s.dial(s.alice, bob)
-		callee := s.mustRing(caller, s.bob)
+		caller, callee := s.lateCaller()
 		caller.muted = true
-		s.pause(time.Second)
 		s.slowDisks(2500 * time.Millisecond)
 		callee.Answer()
 		s.connected(caller)
@@ -46,6 +40,56 @@ func TestAPlainLateOfferHasAudioBeforeItsAckIsSaved(t *testing.T) {
 			s.broken("the caller does not hear")
 		}
 		caller.muted = false
+		s.hangUpSlowly(caller, callee)
+	})
+}
+
+// lateCaller has alice call bob over TCP, without an offer, and returns once he has rung for a while.
+func (s *stage) lateCaller() (caller, callee *end) {
+	link := &stream{party: s.alice, patient: true, port: 40000}
+	s.alice.stream, s.alice.Flows, s.alice.Quirks.LateOffer = link, []ua.Flow{link}, true
+	link.connect()
+	s.pause(time.Second)
+	caller = s.dial(s.alice, bob)
+	callee = s.mustRing(caller, s.bob)
+	s.pause(time.Second)
+	return caller, callee
+}
+
+// expectAnswerTaken is for a caller that has just had its 200.
+func (s *stage) expectAnswerTaken(caller *end) {
+	s.pause(caller.party.rtt/2 + packetTime)
+	if a := s.world.routes[caller.anchor.Addr()].forwarding(caller.anchor); a == nil || !a.Remote.IsValid() {
+		s.broken("the caller's anchor lacks its answer")
+	}
+}
+
+// The caller's first packets are reported, and saved for its bill, while its ACK is on its way.
+func TestALateOffersAckDoesNotWaitForTheSaveOfAReport(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.lateCaller()
+		s.slowDisks(250 * time.Millisecond)
+		s.alice.rtt = 400 * time.Millisecond
+		callee.Answer()
+		s.connected(caller)
+		s.expectAnswerTaken(caller)
+		s.hangUpSlowly(caller, callee)
+	})
+}
+
+// The drain asks for the call while its answer is being saved, which takes longer than an ACK is waited for.
+func TestADrainWaitsForALateOffersAckFromItsOwn200(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.lateCaller()
+		caller.muted = true
+		s.slowDisks(900 * time.Millisecond)
+		s.alice.rtt = 100 * time.Millisecond
+		callee.Answer()
+		s.world.faults.strike(Fault{Kind: Drain, For: 20 * time.Second}, s.owner().node)
+		s.connected(caller)
+		s.expectAnswerTaken(caller)
+		caller.muted = false
+		s.pause(5 * time.Second)
 		s.hangUpSlowly(caller, callee)
 	})
 }

@@ -47,6 +47,9 @@ func (t *Turn) NoteIf(made bool, change Change) {
 	}
 }
 
+// OnlyWitnessed reports whether the step is to be saved for nothing but evidence.
+func (t *Turn) OnlyWitnessed() bool { return t.changes&^Learnt == Witnessed }
+
 // Saving returns what the step's changes so far need. A call that is not admitted has its first save still to come.
 func (t *Turn) Saving() Saving {
 	switch {

@@ -72,7 +72,7 @@ func TestAnAddressThatIsBetweenHoldersTakesItsAnchorsOrdersUnanswered(t *testing
 	m.left()
 	m.loop.Advance(time.Millisecond)
 	m.orders.Submit(peer.ToHolder{Owner: firstHeir, IP: m.ip, Install: &media.Spec{}, Ticket: 1})
-	if m.orders.RetryParked(); relay.amended != 1 {
+	if relay.amended != 1 {
 		t.Errorf("the relay had it %d times", relay.amended)
 	}
 }

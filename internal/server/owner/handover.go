@@ -38,11 +38,6 @@ func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 	}
 }
 
-// expectsAnswer reports whether an ACK is due on which the call's audio depends, and which would wait out a handover.
-func (o *Owner) expectsAnswer(c *hosted) bool {
-	return o.Now().Sub(c.yieldedAt) < o.Allow(answerTime, part.WriteTrips) && c.machine.AwaitsAnswer()
-}
-
 // handOver saves the call and stops running it. From there it is a takeover with the anchors still open:
 // the heir claims the call, and whoever claims first wins.
 func (o *Owner) handOver(c *hosted) {

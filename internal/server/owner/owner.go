@@ -122,6 +122,7 @@ type hosted struct {
 	saveDue   bool
 	heir      ident.Incarnation // The server to which the call is handed once it is idle.
 	yieldedAt time.Time         // When it was first asked for.
+	offeredAt time.Time         // When it sent a 200 whose ACK has yet to bring the answer.
 	joining   *joining          // Nil unless it waits for another call.
 	joined    ident.CallID      // The other call of its last join.
 	shown     lamps.Call

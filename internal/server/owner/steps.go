@@ -23,7 +23,7 @@ func (o *Owner) run(c *hosted) {
 		switch {
 		case c.broken:
 			o.endBroken(c)
-		case len(c.queue) > 0 && o.Loop.Behind():
+		case len(c.queue) > 0 && !c.hurryAnswer() && o.Loop.Behind():
 			o.stepLater(c)
 			return
 		case len(c.queue) > 0:
@@ -127,6 +127,9 @@ func (o *Owner) apply(st step) {
 		o.syncAnchors(st.call, st.anchors)
 	}
 	switch {
+	case st.effects.SaveAside:
+		st.saves, st.call.saveDue = false, true
+		o.carryOut(st)
 	case st.saves && st.call.admitted() && (st.effects.Deferrable && st.call.hasMessage() || o.sharesSave(st)):
 		o.apply(o.stepOn(st))
 	case st.saves && st.effects.Done:
@@ -154,6 +157,7 @@ func (o *Owner) carryOut(st step) {
 		o.ask(c, call.Effects{Requests: effects.Requests})
 		return
 	}
+	o.noteOffer(c)
 	o.ask(c, effects)
 	if effects.SaveSoon {
 		o.saveSoon(c)

@@ -13,11 +13,7 @@ import (
 // anchor that it has had no order for, and the last holder relays only these. So each packet passes one of the two,
 // and the first order that the next holder gets, be it an answer, a hold or a hang-up, ends the old anchor's work.
 // Between far servers, permits.go spares most packets the way there and back.
-const (
-	// overlapTime is how long packets are handed back, from when each server sees the move.
-	// The owners see it up to one round trip later, and may then be waiting for a save.
-	overlapTime, overlapTrips = 250 * time.Millisecond, 4
-)
+// Only media.YieldTime ends that sooner, for an anchor whose order never comes.
 
 // handover is the planned move that began an address's epoch. The zero handover is none.
 type handover struct {
@@ -36,7 +32,7 @@ func (p *place) follow(before *place, routes *routes, address cluster.Address, n
 	case before.epoch == p.epoch:
 		p.handover = before.handover
 	case before.epoch+1 == p.epoch && p.planned:
-		p.handover = handover{from: before.holder, until: now + overlapTime + overlapTrips*routes.roundTrip}
+		p.handover = handover{from: before.holder, until: now + media.YieldTime}
 		// One that could not serve the address would swallow the audio, and a cloud drops what is sent from an address that has left.
 		last := routes.view.Servers[before.holder.Incarnation]
 		if routes.permitTime > 0 && address.Refusals == 0 && last.Standing <= cluster.Steady && !last.Ends.Silent() && last.Mode != config.ModeHook {

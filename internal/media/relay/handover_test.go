@@ -60,7 +60,7 @@ func TestReleasedAnchorsStop(t *testing.T) {
 		},
 		"the overlap is over": func(s *site, x, z *server) {
 			s.change(move(x.ip, z, true))
-			time.Sleep(overlapTime)
+			time.Sleep(media.YieldTime)
 		},
 		"the move is not planned": func(s *site, x, z *server) { s.change(move(x.ip, z, false)) },
 		"it has moved twice": func(s *site, x, z *server) {
@@ -240,4 +240,14 @@ func TestTheLastHolderOpensNoAnchorThatWasRemovedOrIsAnothers(t *testing.T) {
 			t.Errorf("the anchor of %s is open", e.spec.Call)
 		}
 	}
+}
+
+func TestTheLastHolderRelaysUntilALateOrderReachesTheHeir(t *testing.T) {
+	inOverlap(t, func(_, _ *media.Spec) {}, func(o overlap) {
+		for range 14 {
+			o.pass(staleAfter / 2)
+		}
+		o.carries(o.stayed, o.moved)
+		o.carries(o.moved, o.stayed)
+	})
 }

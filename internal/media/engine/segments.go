@@ -2,6 +2,7 @@ package engine
 
 import (
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -9,6 +10,16 @@ import (
 
 // Coalesced lets the kernel hand over a run of one sender's datagrams as one (generic receive offload).
 var Coalesced = Option{unix.IPPROTO_UDP, unix.UDP_GRO, 1}
+
+// Stamped has the kernel say when each datagram arrived.
+var Stamped = Option{unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1}
+
+// runControls are a run's control messages, in the kernel's order. A single datagram has no segments.
+type runControls struct {
+	stamp                unix.Cmsghdr
+	seconds, nanoseconds int64
+	segments             segmentSize[int32]
+}
 
 // segmentSize is the control message that gives the size of each datagram in a run, all but the last.
 type segmentSize[T uint16 | int32] struct {
@@ -33,11 +44,11 @@ func SendSegments(fd int, data []byte, size int, to netip.AddrPort) bool {
 // RunsAtOnce is the number of slots in Runs.
 const RunsAtOnce = 8
 
-// Runs reads a Coalesced socket. It must not be copied.
+// Runs reads a socket that is Coalesced and Stamped. It must not be copied.
 type Runs struct {
 	messages [RunsAtOnce]message
 	vectors  [RunsAtOnce]unix.Iovec
-	controls [RunsAtOnce]segmentSize[int32]
+	controls [RunsAtOnce]runControls
 	// The extra cache line keeps the slots' beginnings from competing for one set of the cache.
 	buffers [RunsAtOnce][1<<16 + 64]byte
 }
@@ -59,8 +70,13 @@ func (r *Runs) Read(fd int) int {
 // Run returns what Read put in a slot: datagrams of the given size, of which the last may be shorter.
 func (r *Runs) Run(slot int) (data []byte, size int) {
 	m := &r.messages[slot]
-	if size = int(m.length); m.header.Controllen > 0 {
-		size = int(r.controls[slot].size)
+	if size = int(m.length); uintptr(m.header.Controllen) > unsafe.Offsetof(r.controls[slot].segments) {
+		size = int(r.controls[slot].segments.size)
 	}
 	return r.buffers[slot][:m.length], max(1, size)
+}
+
+// Arrived returns when what is in a slot reached the machine.
+func (r *Runs) Arrived(slot int) time.Time {
+	return time.Unix(r.controls[slot].seconds, r.controls[slot].nanoseconds)
 }

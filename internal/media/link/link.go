@@ -57,7 +57,7 @@ func Open(self Peer, lanes int, secret keys.Secret, mark func(fd uintptr) error)
 	// Where the path's MTU is smaller, as in a tunnel, fragments are better than silence.
 	fragments := engine.Option{Level: unix.IPPROTO_IP, Name: unix.IP_MTU_DISCOVER, Value: unix.IP_PMTUDISC_DONT}
 	for range lanes {
-		if err := cmp.Or(open(&l.in, self.Port, shared, engine.Coalesced), open(&l.out, netip.AddrPortFrom(self.Port.Addr(), 0), engine.Expedited, fragments)); err != nil {
+		if err := cmp.Or(open(&l.in, self.Port, shared, engine.Coalesced, engine.Stamped), open(&l.out, netip.AddrPortFrom(self.Port.Addr(), 0), engine.Expedited, fragments)); err != nil {
 			l.Close()
 			return nil, fmt.Errorf("audio link on %s: %w", self.Port, err)
 		}

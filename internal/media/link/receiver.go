@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -37,6 +38,8 @@ type Receiver struct {
 	fenced  func(ident.Incarnation) bool
 	entries []Entry
 	inbox   engine.Runs
+	// ends has, for each slot of the inbox that is in use, the number of entries up to its end.
+	ends []int
 }
 
 // origin is a sending incarnation.
@@ -60,14 +63,25 @@ func (r *Receiver) FD() int { return r.fd }
 
 // Receive is engine.Lane's Receive for the entries of bundles.
 func (r *Receiver) Receive() (entries []Entry, drained bool) {
-	r.entries = r.entries[:0]
+	r.entries, r.ends = r.entries[:0], r.ends[:0]
 	count := r.inbox.Read(r.fd)
 	for slot := range count {
 		for bundle := range slices.Chunk(r.inbox.Run(slot)) {
 			r.entries = appendEntries(r.entries, r.unseal(bundle))
 		}
+		r.ends = append(r.ends, len(r.entries))
 	}
 	return r.entries, count < engine.RunsAtOnce
+}
+
+// Older returns how many of the entries that Receive returned, from the first, may have waited for longer than age.
+func (r *Receiver) Older(age time.Duration) int {
+	for slot, end := range slices.Backward(r.ends) {
+		if time.Since(r.inbox.Arrived(slot)).Abs() > age {
+			return end
+		}
+	}
+	return 0
 }
 
 // unseal returns a bundle's entries, or nil if it is refused.

@@ -22,6 +22,7 @@ type crew struct {
 	relay   *Relay
 	lanes   []*lane
 	threads []*thread
+	raised  int          // So many of the first threads go ahead of the process's others.
 	active  atomic.Int32 // Thread i serves the lanes whose number is i modulo this.
 	braced  atomic.Int64 // Until then, by Relay.now, the threads are not halved.
 }
@@ -35,12 +36,12 @@ type thread struct {
 }
 
 func newCrew(r *Relay) *crew {
-	c := &crew{relay: r}
+	c := &crew{relay: r, raised: max(1, runtime.NumCPU()/2)} // A flood must leave half of the cores to the calls and the store.
 	fenced := func(sender ident.Incarnation) bool { return r.routes.Load().view.Fenced(sender) }
 	for i, from := range r.link.Receivers(fenced) {
 		c.lanes = append(c.lanes, bundles(from))
 		t := &thread{worker: newWorker(r), number: i, wake: make(chan struct{}, 1)}
-		t.escort.Level = i >= max(1, runtime.NumCPU()/2) // A flood must leave half of the cores to the calls and the store.
+		t.escort.Level = i >= c.raised
 		c.threads = append(c.threads, t)
 	}
 	for _, from := range r.engine.Lanes() {
@@ -121,10 +122,13 @@ func (t *thread) awaitPackets() {
 }
 
 // resize doubles the threads when any one needs help, and halves them when the first has long had room.
+// On a starved machine only raised threads work, since an ordinary one would leave its lanes' calls silent.
 func (c *crew) resize(t *thread, active int, load load) {
 	switch {
 	case load == heavy:
 		c.enlist(active, 2*active)
+	case load == sidelined && (t.number == 0 || active < c.raised):
+		c.enlist(active, min(2*active, c.raised))
 	case load == light && t.number == 0 && c.relay.now() > time.Duration(c.braced.Load()):
 		c.enlist(active, (active+1)/2)
 	}

@@ -53,15 +53,18 @@ func arrivals(from engine.Lane) *lane {
 func bundles(from *link.Receiver) *lane {
 	return &lane{fd: from.FD(), receive: func(w *worker, late bool) ([]link.Entry, bool) {
 		entries, drained := from.Receive()
-		if late {
-			entries = slices.DeleteFunc(entries, func(e link.Entry) bool {
-				if !e.Kind.IsSound() {
-					return false // A late probe still shows that the link works.
-				}
-				w.discard(&e)
-				return true
-			})
+		if !late {
+			return entries, drained
 		}
-		return entries, drained
+		// A thread that is starved is always late, and without the fresh ones its calls would be silent for as long.
+		old := from.Older(staleAfter)
+		kept := slices.DeleteFunc(entries[:old], func(e link.Entry) bool {
+			if !e.Kind.IsSound() {
+				return false // A late probe still shows that the link works.
+			}
+			w.discard(&e)
+			return true
+		})
+		return append(kept, entries[old:]...), drained
 	}}
 }

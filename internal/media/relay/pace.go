@@ -26,6 +26,8 @@ const (
 	fair load = iota
 	heavy
 	light
+	// sidelined is a thread that has no rest although it gets little of a core, for which no ordinary thread would do better.
+	sidelined
 )
 
 // pace decides how long one thread rests, and judges its load window by window.
@@ -65,6 +67,9 @@ func (p *pace) review(now, cpu time.Duration) load {
 	switch {
 	case used >= lightBelow || p.strained:
 		p.calmSince = now
+		if used < lightBelow {
+			return sidelined
+		}
 		if busy > swampedAbove || strained && p.strained {
 			return heavy
 		}

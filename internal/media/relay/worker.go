@@ -22,6 +22,8 @@ const (
 	// datagram costs as much as several packets. It does not for calmAfter after an address has moved, when delay is silence.
 	bundleTime = 2500 * time.Microsecond
 	calmAfter  = 2 * time.Second
+	// yieldEvery is well under the 10 ms after which the runtime preempts a goroutine.
+	yieldEvery = time.Millisecond
 )
 
 // worker is what one goroutine needs in order to move packets.
@@ -32,6 +34,7 @@ type worker struct {
 	escort  priority.Escort
 
 	began   time.Duration
+	yielded time.Duration
 	flushed time.Duration // The senders hold nothing from before it.
 	flushes atomic.Uint64
 	now     time.Duration
@@ -119,6 +122,7 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 	}
 	defer func() { l.servedBy, l.flushes = w, w.flushes.Load() }()
 	for range maxBatches {
+		w.yield()
 		asked := w.relay.now()
 		if asked-w.flushed > maxHeld {
 			w.flush()
@@ -157,6 +161,14 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		}
 	}
 	return count, behind, len(l.lot.parked) > 0
+}
+
+func (w *worker) yield() {
+	if w.now-w.yielded >= yieldEvery {
+		priority.Yield()
+		w.yielded = w.now
+		w.escort.Follow()
+	}
 }
 
 // discard drops an entry that is too old to be relayed.

@@ -87,7 +87,7 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 	for ; l.first != l.next; l.first = l.after(l.first) {
 		atomic.StoreUint32(&l.header(l.first).Status, unix.TP_STATUS_KERNEL)
 	}
-	packets := l.packets[:0]
+	packets, counted := l.packets[:0], false
 	for range engine.BatchSize {
 		s, memory := (*arrival)(unsafe.Pointer(l.header(l.next))), l.slot(l.next)
 		status := atomic.LoadUint32(&s.Status)
@@ -95,7 +95,8 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 			break
 		}
 		l.next = l.after(l.next)
-		if status&unix.TP_STATUS_LOSING != 0 {
+		if status&unix.TP_STATUS_LOSING != 0 && !counted { // Every slot says so until the count is read, which may be a whole ring later.
+			counted = true
 			l.countOverflow()
 		}
 		frame := memory[s.Mac:][:s.Snaplen]

@@ -13,6 +13,8 @@ type Vitals struct {
 	Late bool
 	// Starved says that other programs keep it from a core for so long that calls suffer.
 	Starved bool
+	// Swamped says that the calls which it has need more processor time than it gets.
+	Swamped bool
 	// MixersFull says that it has all the seats that it can mix.
 	MixersFull bool
 }

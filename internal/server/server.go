@@ -114,6 +114,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	loop.Every(cfg.Loop, health.ProbeEvery, func() {
 		s.heartbeat.AskIfStalled()
 		s.links.Check()
+		s.admission.SetSwamped(s.links.Swamped(), cfg.Loop.Now())
 		s.absence.Check()
 		s.draws.Check()
 		s.removals.Check()

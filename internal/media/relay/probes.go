@@ -141,7 +141,10 @@ func (w *worker) probed(e *link.Entry) {
 
 // Vitals may be called from any goroutine.
 func (r *Relay) Vitals() media.Vitals {
-	vitals := media.Vitals{Links: map[ident.Incarnation]media.LinkQuality{}, Late: r.hunger.late.Load(), Starved: r.hunger.starved.Load(), MixersFull: r.mixers.full()}
+	vitals := media.Vitals{
+		Links: map[ident.Incarnation]media.LinkQuality{}, MixersFull: r.mixers.full(),
+		Late: r.hunger.late.Load(), Starved: r.hunger.starved.Load(), Swamped: r.hunger.swamped.Load(),
+	}
 	r.prober.mu.Lock()
 	defer r.prober.mu.Unlock()
 	var longest time.Duration

@@ -28,18 +28,22 @@ const (
 	starvedBy   = 60 * time.Millisecond
 	// A process that gets ownLoad of a core or more is late through its own work. Its heir would fare no better.
 	ownLoad = 0.5
+	// A server with fewer than loadedAnchors spends next to nothing on calls. It is late because its machine stalls, and
+	// would gain nothing by refusing more.
+	loadedAnchors = 100
 	// The scheduler wakes an idle process promptly however busy its core is. So a server that waits for work does
 	// trialWork in each span. It is starved if that takes trialTime, or asideTrialTime once it has been set aside.
 	trialWork, trialTime, asideTrialTime = 10 * time.Millisecond, 300 * time.Millisecond, 100 * time.Millisecond
 )
 
-// starvation is whether other programs keep the server from a core.
+// starvation is whether the server lacks processor time, and whether other programs are to blame.
 type starvation struct {
-	behind        atomic.Int64 // The time that lanes have been behind in this span, summed.
-	late, starved atomic.Bool
-	badSpans      int // In a row.
-	goodSpans     int // In a row, and the same for calmSpans.
-	calmSpans     int
+	behind                   atomic.Int64 // The time that lanes have been behind in this span, summed.
+	late, starved, swamped   atomic.Bool
+	swampedSpans, easedSpans int // In a row.
+	badSpans                 int // In a row.
+	goodSpans                int // In a row, and the same for calmSpans.
+	calmSpans                int
 }
 
 // lateness is what was measured over one span.
@@ -47,6 +51,7 @@ type lateness struct {
 	behind      float64       // The share of the time.
 	overslept   time.Duration // On average.
 	cores       float64       // Used by the whole process.
+	loaded      bool
 	failedTrial bool
 }
 
@@ -66,6 +71,12 @@ func (s *starvation) judge(l lateness) {
 	if count(&s.goodSpans, !bad) >= fedSpans {
 		s.starved.Store(false)
 	}
+	if count(&s.swampedSpans, l.loaded && over >= 1) >= starvedSpans {
+		s.swamped.Store(true)
+	}
+	if count(&s.easedSpans, !l.loaded || over < 0.5) >= fedSpans {
+		s.swamped.Store(false)
+	}
 }
 
 // watchCores measures on an ordinary goroutine, which is late even where there is no audio to be.
@@ -77,6 +88,7 @@ func (r *Relay) watchCores(ctx context.Context) {
 		}
 		took := r.now() - began
 		measured := lateness{
+			loaded:    r.loaded(),
 			behind:    float64(r.hunger.behind.Swap(0)) / float64(took) / float64(len(r.crew.lanes)),
 			overslept: took/max(1, naps) - napTime, cores: float64(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-used) / float64(took),
 		}
@@ -86,6 +98,16 @@ func (r *Relay) watchCores(ctx context.Context) {
 		}
 		r.hunger.judge(measured)
 	}
+}
+
+func (r *Relay) loaded() bool {
+	count := 0
+	for range r.anchors.All() {
+		if count++; count == loadedAnchors {
+			return true
+		}
+	}
+	return false
 }
 
 // trialLimit reports whether a server waits for work, and how long its trial may then take.

@@ -76,6 +76,7 @@ type Queue struct {
 	window  window
 	tenants tenants
 	paused  bool
+	swamped bool
 	// refusals are the latest, oldest first, for the next holder of an address.
 	refusals []refusal
 	// Those of emergency calls are apart, so that no others crowd them out.
@@ -116,7 +117,7 @@ func (q *Queue) Arrived(id ident.CallID, at time.Time) time.Time {
 func (q *Queue) Overloaded() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.overloaded
+	return q.overloaded || q.swamped
 }
 
 // Sheds reports whether to refuse a tenant's call before it is even challenged, which costs a fraction of refusing it
@@ -125,7 +126,7 @@ func (q *Queue) Sheds(id ident.CallID, tenant string) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	t := q.tenants.byName[tenant]
-	if !q.overloaded || t == nil || t.challenges() {
+	if shed := q.swamped && !q.paused || q.overloaded && t != nil && !t.challenges(); !shed {
 		return false
 	}
 	q.memos.Put(id, memo{fate: Refused})
@@ -186,6 +187,11 @@ func (q *Queue) SetPaused(paused bool, now time.Time) {
 	})
 }
 
+// SetSwamped says whether the server lacks the processor time for the calls that it has. It then admits only emergency calls.
+func (q *Queue) SetSwamped(swamped bool, now time.Time) {
+	q.change(now, func() { q.swamped = swamped })
+}
+
 // Tick refuses the calls that have waited too long.
 func (q *Queue) Tick(now time.Time) { q.change(now, func() {}) }
 
@@ -196,6 +202,9 @@ func (q *Queue) change(now time.Time, event func()) {
 	event()
 	if now.Sub(q.tickedAt) >= TickEvery && !q.paused {
 		q.tick(now)
+	}
+	for q.swamped && !q.paused && q.tenants.waiting > 0 {
+		q.refuse(q.tenants.take(q.tenants.heaviest()), now)
 	}
 	for !q.paused && q.tenants.waiting > 0 && q.window.hasRoom() {
 		call := q.tenants.takeLightest()
@@ -236,7 +245,7 @@ func (q *Queue) tick(now time.Time) {
 	}
 	q.window.adjust(now, q.overloaded)
 	q.tenants.age(q.overloaded)
-	observe(q.overloaded, q.tenants.waiting)
+	observe(q.overloaded || q.swamped, q.tenants.waiting)
 }
 
 func (q *Queue) expire(now time.Time) {

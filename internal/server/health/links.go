@@ -72,6 +72,7 @@ type Links struct {
 	verdict     verdict
 	blamedSince time.Time
 	late        bool // As of the last Check.
+	swamped     bool
 	// unconnected has the servers that cannot be connected to, each with when that was found.
 	unconnected map[ident.Incarnation]time.Time
 }
@@ -109,9 +110,12 @@ func (l *Links) Check() {
 		l.Entry.TroubledAt = l.Now()
 	}
 	l.Entry.Links, l.Entry.MixersFull = health, vitals.MixersFull
-	l.late = vitals.Late
+	l.late, l.swamped = vitals.Late, vitals.Swamped
 	l.replace()
 }
+
+// Swamped is what the last Check found of media.Vitals.Swamped.
+func (l *Links) Swamped() bool { return l.swamped }
 
 // Watch is called every WatchEvery where there are sites. It is Check and Publish, while a working server's link is silent.
 func (l *Links) Watch() {

@@ -133,7 +133,7 @@ func (c *HolderCore) Receive(now clock.Boot, s Status) HolderEffects {
 	probed := c.deafTo(now, g) || s.GrantorRun != g.last.GrantorRun
 	slack := g.last.Slack
 	if g.last, g.awaited = s, 0; s.Slack != slack {
-		c.length.stalled = c.Slack() > 0
+		c.length.slack = c.Slack()
 	}
 	c.notice(now, &effects)
 	switch {

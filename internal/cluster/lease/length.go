@@ -24,7 +24,7 @@ const (
 type length struct {
 	configured    time.Duration
 	servers       int
-	stalled       bool // Stalls are common.
+	slack         time.Duration // See HolderCore.Slack.
 	began         clock.Boot
 	usual         time.Duration // A moving mean of the waits.
 	recent, older peak
@@ -43,7 +43,9 @@ func (l *length) serve(now clock.Boot, servers int) {
 // base is the shortest lease to ask for. It sets the pace of renewals, which so follows the round trip.
 func (l *length) base() time.Duration {
 	each := perServer
-	if l.stalled {
+	if l.slack >= MaxSlack { // Short leases would take a third of what time the machines have.
+		each = Cautious
+	} else if l.slack > 0 {
 		each = perStalledServer
 	}
 	return max(l.configured, min(time.Duration(l.servers)*each, Cautious), l.roundTrip)

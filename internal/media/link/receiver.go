@@ -74,10 +74,10 @@ func (r *Receiver) Receive() (entries []Entry, drained bool) {
 	return r.entries, count < engine.RunsAtOnce
 }
 
-// Older returns how many of the entries that Receive returned, from the first, may have waited for longer than age.
-func (r *Receiver) Older(age time.Duration) int {
+// Older returns how many of the entries that Receive returned, from the first, had waited for longer than age by the given time.
+func (r *Receiver) Older(age time.Duration, now time.Time) int {
 	for slot, end := range slices.Backward(r.ends) {
-		if time.Since(r.inbox.Arrived(slot)).Abs() > age {
+		if now.Sub(r.inbox.Arrived(slot)).Abs() > age {
 			return end
 		}
 	}

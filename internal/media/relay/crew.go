@@ -91,6 +91,7 @@ func (c *crew) turn(t *thread, active int) {
 	}
 	if t.number == 0 {
 		t.probe()
+		c.relay.hunger.readAt.Store(int64(t.began))
 	}
 	if t.finish(count > 1); t.number == 0 && c.relay.config.Pulse != nil {
 		c.relay.config.Pulse()

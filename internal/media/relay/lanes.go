@@ -57,7 +57,7 @@ func bundles(from *link.Receiver) *lane {
 			return entries, drained
 		}
 		// A thread that is starved is always late, and without the fresh ones its calls would be silent for as long.
-		old := from.Older(staleAfter)
+		old := from.Older(staleAfter, time.Now())
 		kept := slices.DeleteFunc(entries[:old], func(e link.Entry) bool {
 			if !e.Kind.IsSound() {
 				return false // A late probe still shows that the link works.

@@ -18,6 +18,7 @@ func TestPace(t *testing.T) {
 		"woken late":       {2000 * us, 2000 * us, 1500 * us, tick + maxStretch, fair},
 		"preempted":        {1500 * us, 3000 * us, 0, tick + maxStretch, fair},
 		"starved, no rest": {2000 * us, 6000 * us, 0, tick + maxStretch, heavy},
+		"hardly runs":      {1000 * us, 6000 * us, 0, tick + maxStretch, sidelined},
 	}
 	for name, test := range tests {
 		var now, cpu, period time.Duration

@@ -9,6 +9,9 @@ import (
 	"stayline/internal/media/packet"
 )
 
+// longestUnsure bounds how long a relay that misses packets keeps an end's silence to itself.
+const longestUnsure = 5 * time.Second
+
 // announce has an anchor's news reported without waiting for the sweep.
 func (r *Relay) announce(a *anchor) {
 	select {
@@ -31,7 +34,10 @@ func (r *Relay) report(a *anchor) {
 	date := clock.Now() // First, so that a freeze in between cannot date the last packet too late.
 	var report media.Report
 	due := false
-	r.contain(func() { report, due = a.takeReport(r.now(), date) })
+	r.contain(func() {
+		now := r.now()
+		report, due = a.takeReport(now, date, r.hunger.misses(now))
+	})
 	if !due || r.config.OnReport == nil {
 		return
 	}
@@ -46,7 +52,7 @@ func (r *Relay) report(a *anchor) {
 }
 
 // takeReport returns the anchor's report, if it has news, its audio has stopped or its regular one is due.
-func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Report, due bool) {
+func (a *anchor) takeReport(now time.Duration, date time.Time, missing bool) (report media.Report, due bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.state != installed {
@@ -64,7 +70,10 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	if report.Handshake = a.handshakeNews(); report.Handshake != nil {
 		repeats = true
 	}
-	if stopped := a.flowing && now-a.heard >= media.StoppedAfter; !a.hasNews && !stopped && !repeats && now < a.reportAt {
+	stopped := a.flowing && now-a.heard >= media.StoppedAfter
+	// A starved relay's own gaps would have every call probe its ends, and that work would starve it further.
+	unsure := stopped && missing && now-a.heard < longestUnsure
+	if !a.hasNews && !repeats && (unsure || !stopped && now < a.reportAt) {
 		return report, false
 	}
 	if a.answering != nil {

@@ -51,6 +51,9 @@ type pathAnchor struct {
 
 // findSilenced is a part of each sweep.
 func (r *Relay) findSilenced(now time.Duration) {
+	if r.hunger.misses(now) {
+		return
+	}
 	if r.pausingUntil == nil {
 		r.pausingUntil = map[string]time.Duration{}
 	}

@@ -54,7 +54,7 @@ func TestACarriersHostIsSilencedOnlyIfItsAudioBreaksOffAsInACut(t *testing.T) {
 				}
 			}
 			r.findSilenced(now)
-			if report, _ := anchors[0].takeReport(now, time.Time{}); report.Silenced > 0 {
+			if report, _ := anchors[0].takeReport(now, time.Time{}, false); report.Silenced > 0 {
 				from = second
 			}
 		}

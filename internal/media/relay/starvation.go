@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/media"
 )
 
 const (
@@ -38,8 +39,10 @@ const (
 
 // starvation is whether the server lacks processor time, and whether other programs are to blame.
 type starvation struct {
-	behind                   atomic.Int64 // The time that lanes have been behind in this span, summed.
-	late, starved, swamped   atomic.Bool
+	behind                         atomic.Int64 // The time that lanes have been behind in this span, summed.
+	late, starved, swamped, loaded atomic.Bool
+	// When the first thread began its last pass, and when a lane was last read too late for its packets, by Relay.now.
+	readAt, missedAt         atomic.Int64
 	swampedSpans, easedSpans int // In a row.
 	badSpans                 int // In a row.
 	goodSpans                int // In a row, and the same for calmSpans.
@@ -55,6 +58,11 @@ type lateness struct {
 	failedTrial bool
 }
 
+// misses reports whether a loaded relay may have missed all the packets of an end that seems to have stopped.
+func (s *starvation) misses(now time.Duration) bool {
+	return s.loaded.Load() && (now-time.Duration(s.readAt.Load()) > staleAfter || now-time.Duration(s.missedAt.Load()) < media.StoppedAfter)
+}
+
 func (s *starvation) judge(l lateness) {
 	count := func(spans *int, holds bool) int {
 		if *spans++; !holds {
@@ -64,6 +72,7 @@ func (s *starvation) judge(l lateness) {
 	}
 	over := max(l.behind/behindShare, float64(l.overslept)/float64(starvedBy))
 	bad := l.failedTrial || over >= 1 && l.cores < ownLoad
+	s.loaded.Store(l.loaded)
 	s.late.Store(count(&s.calmSpans, over < 0.25) < starvedSpans)
 	if count(&s.badSpans, bad) >= starvedSpans || l.failedTrial {
 		s.starved.Store(true)

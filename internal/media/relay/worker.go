@@ -131,8 +131,11 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		if asked-l.drained > behindAfter {
 			w.relay.hunger.behind.Add(int64(asked - max(l.asked, l.drained)))
 		}
-		l.asked = asked
-		entries, drained := l.receive(w, asked-l.drained > staleAfter)
+		late := asked-l.drained > staleAfter
+		if l.asked = asked; late {
+			w.relay.hunger.missedAt.Store(int64(asked))
+		}
+		entries, drained := l.receive(w, late)
 		w.now, w.routes = w.relay.now(), w.relay.routes.Load()
 		w.retry(&l.lot)
 		if w.now-asked > staleAfter { // A freeze in between, after which not even parking is safe.

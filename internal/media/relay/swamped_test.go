@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/media"
+)
+
+func TestOnlyAServerWithCallsIsSwampedAndOnlyByLastingLateness(t *testing.T) {
+	idleAndStalled, calm := lateness{behind: 1, overslept: time.Second}, lateness{overslept: time.Millisecond, loaded: true}
+	late, easing := lateness{behind: 0.5, loaded: true}, lateness{behind: 0.15, loaded: true}
+	for name, test := range map[string]struct {
+		spans   []lateness
+		swamped bool
+	}{
+		"a host that stalls an idle server": {[]lateness{idleAndStalled, idleAndStalled, idleAndStalled, idleAndStalled}, false},
+		"stalls now and then":               {[]lateness{late, late, calm, late, late}, false},
+		"lasting lateness":                  {[]lateness{late, late, late}, true},
+		"eased a little by refusals":        {[]lateness{late, late, late, easing, easing, calm}, true},
+		"over":                              {[]lateness{late, late, late, calm, calm}, false},
+	} {
+		var s starvation
+		for _, span := range test.spans {
+			s.judge(span)
+		}
+		if s.swamped.Load() != test.swamped {
+			t.Errorf("%s: swamped is %t", name, !test.swamped)
+		}
+	}
+}
+
+func TestAStarvedRelayDoesNotTakeItsOwnGapsForAnEndsSilence(t *testing.T) {
+	const heard, step = time.Hour, 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		loaded bool
+		// For how long after the end's last packet the relay does not run, and then finds its lanes late.
+		stands, late time.Duration
+		reported     time.Duration
+	}{
+		"prompt":             {true, 0, 0, media.StoppedAfter},
+		"nearly idle":        {false, time.Second, 0, media.StoppedAfter},
+		"late for a second":  {true, 0, time.Second, time.Second + media.StoppedAfter},
+		"stands, and wakes":  {true, time.Second, time.Second + step, time.Second + step + media.StoppedAfter},
+		"late for all times": {true, 0, time.Hour, longestUnsure},
+	} {
+		a := &anchor{at: netip.MustParseAddrPort("192.0.2.1:20000")}
+		check(t, a.install(&media.Spec{Anchor: a.at}, heard, 0, nil))
+		a.heard, a.hasNews = heard, true
+		a.takeReport(heard, time.Time{}, false)
+		var s starvation
+		s.judge(lateness{loaded: test.loaded})
+		s.readAt.Store(int64(heard))
+		quiet := step
+		for ; quiet < time.Minute; quiet += step {
+			now := heard + quiet
+			if quiet > test.stands {
+				if s.readAt.Store(int64(now)); quiet <= test.late {
+					s.missedAt.Store(int64(now))
+				}
+			}
+			if _, due := a.takeReport(now, time.Time{}, s.misses(now)); due {
+				break
+			}
+		}
+		if quiet != test.reported {
+			t.Errorf("%s: the stop is reported after %v, and not %v", name, quiet, test.reported)
+		}
+	}
+}

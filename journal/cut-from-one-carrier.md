@@ -25,6 +25,9 @@ With every lab carrier suppressing silence, `small-server-loss` passed, but 19 m
 
 The first version left a muted end at the server where it had been tried. If that was the deaf one, a healthy call was silent for good once its caller spoke. So an end that is silent at both returns to where it was last heard.
 
+That was still wrong, as [a second model showed](../test/repro/trunks-muted-carrier-loses-audio-in-move). A drain drops the old anchor once no audio comes there, which a muted end always satisfies. A carrier that latches after each SDP, or ignores a new address, then spoke to a closed port.
+Now the old anchor stays until the end is heard at the new one, and the return is to the very same port.
+
 ## What to move
 
 | Option | Verdict |

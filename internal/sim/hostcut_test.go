@@ -79,16 +79,36 @@ func TestAMutedCarrierReturnsToWhereItWasHeardAndStaysThere(t *testing.T) {
 	tell(t, func(s *stage) {
 		s.moveAlice(false)
 		alice, carrier := s.call(s.alice, outside, s.carrier)
-		home := s.nodeOf(carrier)
+		first := carrier.anchor
 		s.world.faults.hostCut = hostCut{s.world.routes[s.carrier.server.Addr()].node, s.carrier.address.Addr(), audioIn}
 		s.pause(3 * time.Second)
 		carrier.muted, carrier.mutedAt = true, s.world.now
 		s.pause(6 * time.Second)
-		anchor := carrier.anchor
-		if s.talkFor(time.Minute, 0, alice, carrier); carrier.anchor != anchor || s.nodeOf(carrier) != home {
-			s.broken("it is at %v, and was at %v", carrier.anchor, anchor)
+		if s.talkFor(time.Minute, 0, alice, carrier); carrier.anchor != first {
+			s.broken("it is at %v, and was at %v", carrier.anchor, first)
 		}
 		carrier.muted = false
+		s.hangUp(alice, carrier)
+	})
+}
+
+// Some ends latch to the first audio that follows a description, and that still comes from their old anchor.
+func TestAMutedCarrierIsHeardAtEitherAnchorOfItsTrial(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{3 * time.Second, 20 * time.Second}, func(s *stage, mute time.Duration) {
+		alice, carrier := s.call(s.alice, outside, s.carrier)
+		s.pause(3 * time.Second)
+		carrier.muted, carrier.mutedAt = true, s.world.now
+		anchors := []netip.AddrPort{carrier.anchor}
+		for until := s.world.now + mute; s.world.now < until; s.wait() {
+			anchors = slices.Compact(append(anchors, carrier.anchor))
+		}
+		for _, anchor := range anchors {
+			if len(anchors) < 2 || s.world.destination(carrier.Stream.Local(), anchor) != alice.Stream.Local() {
+				s.broken("of %v, %v passes no audio", anchors, anchor)
+			}
+		}
+		carrier.muted = false
+		s.talkFor(5*time.Second, 0, alice, carrier)
 		s.hangUp(alice, carrier)
 	})
 }

@@ -47,6 +47,7 @@ type Audio struct {
 	// Conversion is the mix that it shares with a peer whose codec it lacks.
 	Conversion *media.Mix `cbor:"150,keyasint,omitempty" level:"2"`
 	Former     former     `cbor:"120,keyasint,omitzero" level:"2"`
+	Trial      Trial      `cbor:"230,keyasint,omitempty" level:"4"`
 
 	trials     trials         // cut.go
 	allocateAt time.Time      // When to ask for an anchor again.
@@ -79,7 +80,7 @@ func (a *Audio) Drop() {
 // hold here, since no two anchors use one index of one SSRC.
 func (a *Audio) moveTo(anchor netip.AddrPort) {
 	received := a.Learnt.Received
-	a.trials.silenced = false
+	a.trials.silenced, a.trials.stayed = false, false
 	if a.Anchor, a.Onward, a.Learnt = anchor, (netip.AddrPort{}), (media.Learnt{}); received.Stamps.Known && !received.Stamps.Erratic {
 		a.Learnt.Received = received
 	}
@@ -103,13 +104,14 @@ func (a *Audio) Report(s Side, r media.Report) {
 	s.Life.Report(r)
 	s.NoteIf(r.Heard && s.Unconfirmed(), Learnt) // An heir would know of no other sign from it.
 	a.DTLS.take(s, r.Handshake)
-	a.trials.report(s, &r)
+	a.reportTrial(s, &r)
 	a.giveUpUnfound(s, r.Unfound)
 }
 
 // settle asks for a phone's anchor at its own server, and for a carrier's at the owner.
 func (a *Audio) settle(s Side) {
 	a.Former.settle(s)
+	a.settleTrial(s)
 	if !a.allocateAt.After(s.Now) {
 		a.AskAgain()
 	}
@@ -167,7 +169,7 @@ func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 	case a.Anchor.IsValid():
 		if err == nil && a.needsOnward(s) && !s.View.Leaving(anchor.Addr()) && anchor.Addr() != a.Anchor.Addr() {
 			a.Onward, a.allocateAt = anchor, time.Time{}
-			a.trials.begin(a.Anchor.Addr(), anchor.Addr())
+			a.beginTrial(s)
 			s.Note(Granted)
 		}
 	case err == nil:
@@ -202,7 +204,9 @@ func (a *Audio) offerOnward(s Side, offer *sdp.Description) {
 func (a *Audio) moveOnward(s Side, offer sdp.Description) bool {
 	moved := a.Onward.IsValid() && offer.RTP == s.Advertised(a.Onward)
 	if moved {
-		a.Former = former{Anchor: a.Anchor, AskAt: s.Now.Add(formerAskEvery)}
+		if a.Former = leaving(a.Anchor, s.Now); a.Trial != NoTrial {
+			a.Former.AskAt = time.Time{} // It stays.
+		}
 		a.moveTo(a.Onward)
 		s.Reports = append(s.Reports, a.Anchor) // Its first may have come before it counted.
 	}

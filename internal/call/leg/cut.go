@@ -21,57 +21,64 @@ const (
 	cutNoticed = 4 * time.Second
 )
 
-// trials are a carrier's moves to find out whether it is silent or its server is cut from it. A new owner may begin afresh.
+// Trial is how far a silent carrier has been moved to find out whether its server is cut from it. Since that is a guess, its
+// former anchor goes on receiving until the end is heard at its present one. Some ends do not follow a new description.
+type Trial uint8
+
+// The values are stored.
+const (
+	NoTrial Trial = iota
+	Away          // It has been offered an anchor at another server.
+	Back          // It was silent there too, and that server may be the deaf one. So it has been offered its old anchor again.
+)
+
+// trials is what a new owner can do without.
 type trials struct {
-	silenced bool
-	made     int
-	// left are the addresses at which it was silent, the last inVain of them since it was last heard.
-	left   []netip.Addr
-	inVain int
-	// home is where it was last heard. It returns there if the trial shows nothing, since the other server may be the deaf one.
-	home netip.Addr
-	over bool // It has returned.
+	// silenced is what the present anchor has reported, and stayed says that the former one has audio.
+	silenced, stayed bool
+	made             int
+	deaf             []netip.Addr // It has left these, and was then heard.
 }
 
-// report takes one of the end's present anchor. An end that has never been heard is tried only while another is, since
-// some calls have no audio at all.
-func (t *trials) report(s Side, r *media.Report) {
-	if r.Packets > 0 {
-		t.inVain, t.home, t.over = 0, r.Anchor.Addr(), false
+// reportTrial takes a report of the end's present anchor. An end that has never been heard is tried only while another is,
+// since some calls have no audio at all.
+func (a *Audio) reportTrial(s Side, r *media.Report) {
+	heard := a.Quality.Packets > 0 || slices.ContainsFunc(s.Call.Legs(), func(l *Leg) bool { return l.Audio.Learnt.Source.IsValid() })
+	a.trials.silenced = min(r.Silenced, r.Listened) >= media.SilencedAfter && heard
+	if a.Trial == NoTrial || r.Packets == 0 || a.Onward.IsValid() {
+		return
 	}
-	heard := slices.ContainsFunc(s.Call.Legs(), func(l *Leg) bool { return l.Audio.Learnt.Source.IsValid() })
-	t.silenced = min(r.Silenced, r.Listened) >= media.SilencedAfter && (heard || t.home.IsValid())
+	if a.Trial == Away {
+		a.trials.deaf = append(a.trials.deaf, a.Former.Anchor.Addr())
+	}
+	a.Trial, a.Former = NoTrial, leaving(a.Former.Anchor, s.Now)
+	s.Note(Learnt)
 }
 
-// next returns where an end that is silent at the given address should go, if anywhere. An emergency call tries two servers.
-func (t *trials) next(s Side, at netip.Addr) netip.Addr {
-	var away netip.Addr
+// settleTrial offers an end its old anchor again, if it sends there, or was heard there and is silent at the new one.
+func (a *Audio) settleTrial(s Side) {
+	old := a.Former.Anchor
 	switch {
-	case !t.silenced || t.over:
-		return away
-	case t.inVain == 0 && t.made < maxTrials, t.inVain == 1 && s.Call.Status().Emergency:
-		away = s.View.AnchorAwayFrom(s.Trunk, at, t.left...)
+	case a.Onward.IsValid():
+	case !old.IsValid():
+		a.Trial = NoTrial
+	case a.Trial == Away && (a.trials.stayed || a.trials.silenced && a.Quality.Packets > 0) && s.mayBeTried() && s.Route().mayLeave() &&
+		!s.View.Leaving(old.Addr()) && !s.missedAt(old.Addr()):
+		a.Trial, a.Onward = Back, old
+		s.Note(Granted)
 	}
-	if !away.IsValid() && t.inVain > 0 && t.home != at && s.View.Reachable(t.home) && !s.View.Leaving(t.home) && !s.missedAt(t.home) {
-		return t.home
-	}
-	return away
 }
 
-// begin notes that a silent end is being offered another address.
-func (t *trials) begin(from, to netip.Addr) {
-	switch {
-	case !t.silenced:
-	case t.inVain > 0 && to == t.home:
-		t.left, t.over = t.left[:len(t.left)-t.inVain], true
-		t.inVain = 0
-	default:
-		if t.inVain == 0 {
-			t.made++
-		}
-		t.left, t.inVain = append(t.left, from), t.inVain+1
+// beginTrial follows the allocation of an onward anchor, unless its address is known to be lost.
+func (a *Audio) beginTrial(s Side) {
+	if a.Trial = NoTrial; !s.View.Leaving(a.Anchor.Addr()) && !s.missedAt(a.Anchor.Addr()) {
+		a.Trial = Away
+		a.trials.made++
 	}
-	t.silenced = false
+}
+
+func (s Side) mayBeTried() bool {
+	return s.View.Level >= level.Four && s.awaited() && s.Out == nil && s.Life.Touch() == liveness.InTouch
 }
 
 // awaited reports whether the end is a carrier that should be sending audio.
@@ -89,8 +96,8 @@ func (a *Audio) refuge(s Side) netip.Addr {
 	case s.missedAt(s.Path.Flow.Local.Addr()):
 	case s.missedAt(at):
 		return s.View.AnchorAwayFrom(s.Trunk, at)
-	case s.View.Level >= level.Four && s.awaited() && s.Out == nil && s.Life.Touch() == liveness.InTouch:
-		return a.trials.next(s, at)
+	case a.trials.silenced && a.Trial == NoTrial && a.trials.made < maxTrials && s.mayBeTried():
+		return s.View.AnchorAwayFrom(s.Trunk, at, a.trials.deaf...)
 	}
 	return netip.Addr{}
 }

@@ -13,7 +13,7 @@ const (
 	formerAsks     = 3
 )
 
-// former is the anchor that an end has just left in a drain. Some ends send to wherever their audio last came from, and
+// former is the anchor that an end has just left in a drain or a Trial. Some ends send to wherever their audio last came from, and
 // that anchor went on sending until we had the end's 200. So it passes the end's audio on for a moment, and an end
 // that still sends there is told again. An heir must know of it, or it would go on recording through a pause.
 type former struct {
@@ -23,11 +23,19 @@ type former struct {
 	asks   int
 }
 
+func leaving(anchor netip.AddrPort, now time.Time) former {
+	if !anchor.IsValid() {
+		return former{}
+	}
+	return former{Anchor: anchor, AskAt: now.Add(formerAskEvery)}
+}
+
 func (f *former) settle(s Side) {
 	switch {
 	case !f.Anchor.IsValid():
-	case s.State != Up || !s.View.Reachable(f.Anchor.Addr()) || f.asks == formerAsks && !f.AskAt.After(s.Now):
+	case s.State != Up || f.Anchor == s.Audio.Anchor || !s.View.Reachable(f.Anchor.Addr()) || f.asks == formerAsks && !f.AskAt.After(s.Now):
 		f.drop(s)
+	case s.Audio.Trial != NoTrial && f.AskAt.IsZero():
 	case !f.AskAt.After(s.Now):
 		f.asks, f.AskAt, s.Reports = f.asks+1, s.Now.Add(formerAskEvery), append(s.Reports, f.Anchor)
 	}
@@ -44,7 +52,10 @@ func (a *Audio) Left(anchor netip.AddrPort) bool { return a.Former.Anchor == anc
 // ReportOfFormer takes a report of the anchor that the end has just left.
 func (a *Audio) ReportOfFormer(s Side, r media.Report) {
 	switch f := &a.Former; {
-	case f.asks == 0:
+	case a.Trial != NoTrial && a.Onward.IsValid():
+	case a.Trial == Away:
+		a.trials.stayed = r.Flowing()
+	case a.Trial == Back && !r.Flowing(), a.Trial == NoTrial && f.asks == 0:
 	case !r.Flowing():
 		f.drop(s)
 	case !f.Told && s.State == Up:

@@ -33,7 +33,7 @@ func (o *Owner) noteSilenced(c *hosted, a *anchor, report *media.Report) {
 	switch last := c.silenced; {
 	case report.Silenced > 0:
 		c.silenced = silenced{here, o.Now()}
-	case report.Flowing() && here.trunk == last.trunk && here.server != last.server && o.Now().Sub(last.at) < heardWithin:
+	case report.Flowing() && a.spec.Awaited && here.trunk == last.trunk && here.server != last.server && o.Now().Sub(last.at) < heardWithin:
 		o.Log.Info("a carrier that was silent at a server is heard at another; if that repeats, check the server's firewall", "trunk", last.trunk, "server", o.View.Servers[last.server].Name)
 		maps.DeleteFunc(o.deaf, func(_ deafServer, until time.Time) bool { return until.Before(o.Now()) })
 		o.deaf[last.deafServer], c.silenced = o.Now().Add(avoidFor), silenced{}

@@ -8,5 +8,4 @@ import "testing"
 func TestSeedsWhoseBillsCouldBeMorePrecise(t *testing.T) {
 	replaySeeds(t, drawLoans, map[string][]uint64{"a callee's 200 reaches a server that can send nothing": {47000132}})
 	replaySeeds(t, DrawNeighbours, map[string][]uint64{"a callee on a connection answers as a server is lost": {47000106}})
-	replaySeeds(t, DrawSilent, map[string][]uint64{"a pulse is lost just before a fault": {52000372}})
 }

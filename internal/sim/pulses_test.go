@@ -56,3 +56,33 @@ func TestASlowSilentEndGetsFewReinvitesAndPulsesOnceItIsQuickAgain(t *testing.T)
 		s.expectBill(caller, callee, billingError)
 	})
 }
+
+// An heir dates the fault by the last heartbeat, up to half a second late.
+func TestAnEndWhoseLastAnswerIsLostJustBeforeAFaultIsNotBilledForLong(t *testing.T) {
+	replaySeeds(t, DrawSilent, map[string][]uint64{"a pulse is lost just before a fault": {52000372}})
+	type mishap struct {
+		pulses int // Each shifts the fault against the heartbeats.
+		after  time.Duration
+	}
+	var all []mishap
+	for pulses := range 10 {
+		all = append(all, mishap{pulses, 300 * time.Millisecond}, mishap{pulses, 460 * time.Millisecond})
+	}
+	tellEach(t, Plan{}, all, func(s *stage, m mishap) {
+		w := s.world
+		caller, callee := s.heldByCallee()
+		s.pause(3 * time.Second)
+		w.street.detain = func(data []byte, _ func()) bool {
+			if !bytes.HasPrefix(data, []byte("SIP/2.0 200")) || !bytes.Contains(data, []byte(callee.DialogID())) {
+				return false
+			}
+			m.pulses--
+			return m.pulses < 0
+		}
+		s.await(patience, func() bool { return m.pulses < 0 })
+		callee.Drop(trace.HungUp)
+		s.pause(m.after)
+		w.faults.strike(Fault{Kind: PowerCut, For: 40 * time.Second}, s.owner().node)
+		s.expectBill(caller, callee, billingError)
+	})
+}

@@ -164,3 +164,11 @@ About 13,000 further seeds of all kinds had five failures. One was [a bill with 
 | Silent 52000372, 1.15 s more than could be known | A pulse's answer is lost 0.48 s before a fault, and the end goes then. | An end no longer counts as pulsed once a pulse is repeated, which mends a longer gap (`TestAPulseThatIsBeingRepeatedVouchesForNothing`). Before that the owner has nothing to save. |
 | Loan 47000132, a callee's leg 1.9 s short | Its 200 reaches an heir that can send nothing for 2 s. | Only read. |
 | Neighbour 47000106, a needless doubt | A callee on TCP answers 20 ms after a server is lost. | Only read. |
+
+### A pulse's answer that is lost just before a fault
+
+**Fixed.** It failed 2 of 1,500 fresh silent seeds (8120000420 and 8120001446). An heir bills a pulsed end until 0.35 s before the fault, whose date may be 0.5 s late. The owner said that the pulses had failed only at their repeat, 1.2 s after the last answer, so the bill could be 1.35 s past that.
+
+Taking more than 0.35 s off would bill an end that hung up in the fault over a second short. So a pulse is now repeated, and that saved, after three of its end's round trips, and at least 0.15 s. The end has a second in all to answer, as before. 2,500 silent seeds from 8120000000 then passed, and so does 52000372. The cost is a second datagram and two saves for an answer that is that late.
+
+**Test.** `TestAnEndWhoseLastAnswerIsLostJustBeforeAFaultIsNotBilledForLong`, of whose 20 timings 4 failed before.

@@ -137,8 +137,10 @@ func (q *Queue) settle(s Side) {
 		r.Digit = &digit{Flow: s.Path.Flow, At: s.Now}
 		s.Note(Requested)
 	}
-	if r.begin(s); r.probes(s.Leg) {
-		r.Next = s.Now.Add(txn.T1) // On any transport.
+	if r.begin(s); r.probes(s.Leg) && s.datagrams() {
+		r.Next = s.Now.Add(s.Life.Patience(r.Seq))
+	} else if r.probes(s.Leg) {
+		r.Next = s.Now.Add(txn.T1)
 	} else if r.Method == sipgo.OPTIONS && s.State == Ringing {
 		r.Expires = s.Presence().callerDue()
 	} else if r.Method == sipgo.UPDATE {
@@ -236,7 +238,7 @@ func (q *Queue) tick(s Side) {
 			return
 		}
 		if r.probes(s.Leg) && s.datagrams() && s.Life.RepeatsPulse(r.Seq) {
-			r.Next = s.Now.Add(txn.T1)
+			r.Next = s.Now.Add(2*txn.T1 - s.Life.Patience(r.Seq))
 		} else if r.probes(s.Leg) {
 			q.pop()
 			s.Presence().insist()

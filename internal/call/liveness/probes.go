@@ -251,6 +251,9 @@ func (w *Watch) ReplyCame(seq uint32, a Arrival) {
 			continue
 		}
 		sent := txn.Latest(q.at, w.Back(), w.probes.postponedAt)
+		if seq == w.pulse.seq {
+			w.pulse.trip = max(a.At.Sub(sent), w.pulse.trip*3/4)
+		}
 		if q.replied = true; a.Stream && a.At.Sub(sent) > Precision {
 			w.probes.heldBack = Outage{sent, a.At}
 		}

@@ -14,6 +14,7 @@ type pulse struct {
 	allowed  bool
 	pending  wiretime.Time // When the first left that is unanswered, if the end has answered others.
 	until    time.Time     // An owner that was lost had its answers until about then.
+	trip     time.Duration // About the longest that its last few answers took.
 	next     bool          // The next OPTIONS is one.
 	seq      uint32        // Of the last.
 	replies  bool          // It has replied to one.
@@ -80,6 +81,18 @@ func (e *Evidence) betweenPulses(a *Arrival) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// leastPatience allows for a pulse's jitter.
+const leastPatience = 150 * time.Millisecond
+
+// Patience returns how long a probe on UDP may go unanswered. A pulse is repeated as soon as its answer is clearly late, since an
+// heir bills the end as one that answers until that is saved.
+func (w *Watch) Patience(seq uint32) time.Duration {
+	if p := &w.pulse; p.replies && seq == p.seq && p.trip > 0 {
+		return min(max(3*p.trip, leastPatience), txn.T1)
+	}
+	return txn.T1
 }
 
 // RepeatsPulse reports whether an unanswered probe is sent once more, so that a lost datagram costs no re-INVITE.

@@ -88,7 +88,7 @@ A second reading compared the manual of ca0c8924 with the specification, under a
 | N23 | Phones on connections register again if four servers are lost, and a few bystanders may in a boot storm. | The first is more than the one crash that is promised. The second is **open**, with N4. |
 | N24 | Several scenarios fail at full size. | Bugs, and no exception. [Performance](../docs/performance.md#the-other-scenarios) has the runs. |
 
-A recording also loses sound if the members take none for 10 s. That is **open**: a server could keep the sound for longer.
+A recording also loses sound if the members take none for 10 s. That is [fixed](bugs/sounds-stop-loses-waiting-sound.md).
 
 ## Not under default settings
 

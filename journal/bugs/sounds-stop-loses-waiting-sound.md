@@ -12,4 +12,7 @@ The server lists those calls in a note of the ledger. Members make no file of th
 **Cost.** If a server with waiting sound never returns, those recordings are listed 10 minutes late. While the members' disks are full they wait for no server, since only finished files free room.
 A crash still loses the last 1.5 s, and everything if the server's own disk hangs too.
 
+**Runs.** With a hang of 43 s, b9838188 lacked 12.6 s of a call of 40 s and said that the node held nothing. With the fix it lacked nothing in two runs with a kill, and in one with a stop, which ended 0.2 s after the disks were back.
+With a call of 8 s, the very first run listed no recording within 60 s of the restart. Its logs were not kept, and 13 further runs passed, so that is not traced. A note that stayed in the ledger would look so, and the server now checks its note each minute even when nothing waits.
+
 **Test.** `TestSoundThatWaitsOutlastsItsServersStop`, `TestSoundForWhichMemoryHasNoRoomIsLeftToTheSpool`, `TestNoFileIsMadeOfACallWhoseSoundStillWaitsOnAServer` and `TestSoundThatWaitsOnAServerHoldsUpItsDrain`. [The script](../../test/repro/sounds-stop-loses-waiting-sound) has the steps.

@@ -137,13 +137,14 @@ func (q *Queue) settle(s Side) {
 		r.Digit = &digit{Flow: s.Path.Flow, At: s.Now}
 		s.Note(Requested)
 	}
-	if r.begin(s); r.probes(s.Leg) && s.datagrams() {
+	switch r.begin(s); {
+	case r.probes(s.Leg) && s.datagrams():
 		r.Next = s.Now.Add(s.Life.Patience(r.Seq))
-	} else if r.probes(s.Leg) {
+	case r.probes(s.Leg):
 		r.Next = s.Now.Add(txn.T1)
-	} else if r.Method == sipgo.OPTIONS && s.State == Ringing {
+	case r.Method == sipgo.OPTIONS && s.State == Ringing:
 		r.Expires = s.Presence().callerDue()
-	} else if r.Method == sipgo.UPDATE {
+	case r.Method == sipgo.UPDATE:
 		r.Expires = s.Now.Add(updateTime)
 	}
 	r.send(s)

@@ -50,3 +50,6 @@ The probes changed the order of every run. Seed 70029858 of the harsh plans then
 ## What is left
 
 A cut that loses only the audio towards the carrier, or all packets towards a carrier that answers no probe of this server, is not found. The carrier's RTCP would show it, but only after two reports, which is 10 s.
+
+A needless move is not quite free. A carrier that takes audio only from the address that it was told hears nothing from its answer until the owner has acted on that. In a drain at full size that was 142 and 270 ms for one call.
+Those moves came from an heir that took an end in a pause for one that had never been heard. It now goes by the trunk's habit.

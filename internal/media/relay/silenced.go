@@ -47,6 +47,7 @@ type pathAnchor struct {
 	*anchor
 	heard, since    time.Duration
 	steady, pausing bool
+	found           bool // This holder or the last has heard it.
 }
 
 // findSilenced is a part of each sweep.
@@ -68,7 +69,7 @@ func (r *Relay) findSilenced(now time.Duration) {
 				r.pausingUntil[a.spec.Trunk] = now + habitFor
 			}
 			pausing := a.awaited.pauses || r.pausingUntil[a.spec.Trunk] > 0 && a.heard-a.awaited.runFrom < longSpurt
-			paths[path] = append(paths[path], pathAnchor{a, a.heard, a.awaited.since, steady, pausing})
+			paths[path] = append(paths[path], pathAnchor{a, a.heard, a.awaited.since, steady, pausing, source.IsValid()})
 		}
 		a.mu.Unlock()
 	}
@@ -76,7 +77,8 @@ func (r *Relay) findSilenced(now time.Duration) {
 		last, brokeOff := lastHeard(anchors)
 		for _, a := range anchors {
 			silence := now - max(last, a.since)
-			if silence < media.SilencedAfter || !brokeOff && a.heard > 0 && silence < longPause {
+			unheard := a.heard == 0 && (!a.found || !a.pausing) // Its address may have moved in a pause.
+			if silence < media.SilencedAfter || !brokeOff && !unheard && silence < longPause {
 				silence = 0
 			}
 			a.noteSilenced(silence)

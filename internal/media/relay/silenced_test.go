@@ -11,9 +11,10 @@ import (
 
 // talker sends to its anchor in every 20 ms of its spurts, which are pairs of seconds.
 type talker struct {
-	host   byte
-	spurts []float64
-	marks  bool
+	host      byte
+	spurts    []float64
+	marks     bool
+	inherited bool
 }
 
 func TestACarriersHostIsSilencedOnlyIfItsAudioBreaksOffAsInACut(t *testing.T) {
@@ -30,6 +31,8 @@ func TestACarriersHostIsSilencedOnlyIfItsAudioBreaksOffAsInACut(t *testing.T) {
 		"an end that suppresses silence":    {[]talker{pausing}, 20},
 		"another of its trunk does":         {[]talker{steady, {host: 1, spurts: []float64{0, 2, 3, 30}, marks: true}}, 20},
 		"but it has talked for long":        {[]talker{{spurts: []float64{0, 20}}, {host: 1, spurts: []float64{0, 2, 3, 30}, marks: true}}, 22},
+		"an end that the last holder heard": {[]talker{{inherited: true}}, 2},
+		"the same, of a trunk that pauses":  {[]talker{{inherited: true}, {host: 1, spurts: []float64{0, .5, 1, 30}, marks: true}}, 10},
 		"three of those that stop together": {[]talker{pausing, pausing, pausing}, 12},
 		"an end that only keeps alive":      {[]talker{{spurts: []float64{0, .1, 5, 5.1, 10, 10.1, 15, 15.1, 20, 20.1, 25, 25.1}}}, 0},
 	} {
@@ -39,7 +42,11 @@ func TestACarriersHostIsSilencedOnlyIfItsAudioBreaksOffAsInACut(t *testing.T) {
 			at := netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(20000+2*i))
 			remote := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, talker.host}), 4000)
 			anchors = append(anchors, &anchor{at: at})
-			check(t, anchors[i].install(&media.Spec{Anchor: at, Remote: remote, Carrier: true, Awaited: true}, time.Hour, 0, nil))
+			spec := media.Spec{Anchor: at, Remote: remote, Carrier: true, Awaited: true}
+			if talker.inherited {
+				spec.Learnt.Source = remote
+			}
+			check(t, anchors[i].install(&spec, time.Hour, 0, nil))
 			r.anchors.Set(at, anchors[i])
 		}
 		var from float64

@@ -2090,6 +2090,12 @@ components:
           type:
             - array
             - "null"
+        weights:
+          additionalProperties:
+            format: int64
+            type: integer
+          description: The trunks' shares of the calls. A trunk without one is a spare.
+          type: object
       required:
         - prefix
         - trunks
@@ -2769,10 +2775,36 @@ components:
         called_number:
           description: request-uri, to or p-called-party-id.
           type: string
+        calls_per_s:
+          description: How many calls may leave on it in a second, on all servers together.
+          format: int64
+          minimum: 1
+          type: integer
+        codecs:
+          description: "Those to use with it, in order: pcmu, pcma, g722, g729 or opus."
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        contact_host:
+          description: It stands in the Contact of calls in place of our address.
+          type: string
         country_code:
           type: string
+        disabled:
+          description: It takes no new calls, but for emergency calls that no other trunk takes.
+          type: boolean
         domain:
           type: string
+        from_user:
+          description: It stands in From in place of the caller's number.
+          type: string
+        headers:
+          additionalProperties:
+            type: string
+          description: They are added to the first INVITE of each call to it.
+          type: object
         host:
           type: string
         max_calls:
@@ -2786,7 +2818,17 @@ components:
           type: string
         number_format:
           type: string
+        pass_headers:
+          description: The headers of first INVITEs that pass to and from it.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         password:
+          type: string
+        prefix:
+          description: It goes before the number in the Request-URI.
           type: string
         register:
           type: boolean

@@ -114,7 +114,7 @@ func (s *step) invited(e Invited) {
 	pickup := pickupIn(req, party, meant, s.Now)
 	s.Pair[0], s.Emergency = l.ID, target.At(s.Now).Emergency && s.exemptFromChecks(req, target)
 	s.open(s.env, e.At, s.Epoch, l, target, sip.User(req.Recipient))
-	s.Record.HiddenFrom = s.hiddenNumber(l, req)
+	s.Record.HiddenFrom, l.Place.Passed = s.hiddenNumber(l, req), s.passedIn(req, l, target)
 	tenant, _ := s.Directory.Tenant(party.Tenant)
 	s.Music = tenant.Music
 
@@ -126,6 +126,7 @@ func (s *step) invited(e Invited) {
 	if refusal.Status == sipgo.StatusUnsupportedMediaType && s.exemptFromChecks(req, target) && !leg.MayHideOffer(&req.MessageData) {
 		refusal = leg.Reply{} // It goes on as one without an offer.
 	}
+	offer.Codecs = offer.Codecs.Only(s.TrunkOf(l).Codecs)
 	plain := s.EncryptionOf(l).Refusal(e.Flow.Transport, offer)
 	switch {
 	case refusal.Status == sipgo.StatusNotAcceptableHere:
@@ -133,6 +134,8 @@ func (s *step) invited(e Invited) {
 	case refusal.Status != 0:
 		l.In.Fields = refusal.Fields
 		s.end(routing.Failure{Status: refusal.Status, Cause: "bad_request"}, s.Now)
+	case s.isDisabled(l.Trunk) && !s.exemptFromChecks(req, target):
+		s.end(routing.Unavailable, s.Now)
 	case hops <= 1:
 		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)
 	case plain.Status != 0 && !s.exemptFromChecks(req, target):

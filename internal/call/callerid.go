@@ -40,9 +40,9 @@ type presentation struct {
 }
 
 // present sets the From and To of a leg that we call, and returns the headers that say more about the call.
-func (d *dialler) present(t *leg.Turn, l *leg.Leg, caller routing.Party) txn.Fields {
+func (d *dialler) present(t *leg.Turn, l, waiting *leg.Leg, caller routing.Party) txn.Fields {
 	p := d.presentation(t, l, caller)
-	return p.identity(l) + p.purpose(l) + p.diversions()
+	return p.identity(l) + p.purpose(l) + p.diversions() + p.extras(l, waiting)
 }
 
 func (d *dialler) presentation(t *leg.Turn, l *leg.Leg, caller routing.Party) presentation {
@@ -70,6 +70,9 @@ func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 	uri := p.uri(id.Number)
 	if id.Withheld { // RFC 3323 §4.1.1.3.
 		uri, id.Name, fields = anonymousURI, cmp.Or(id.Name, "Anonymous"), fields.With("Privacy", "id")
+	}
+	if p.trunk.FromUser != "" {
+		uri = sip.URI(p.trunk.FromUser, p.domain)
 	}
 	if p.target.Label != "" && l.IsPhone() { // Every phone shows this name, and few show anything else.
 		id.Name = p.target.Label + ": " + cmp.Or(id.Name, id.Number)

@@ -249,11 +249,14 @@ func (d *dialler) prepareInvites(s *step) {
 		if l.State != leg.Preparing || unready(l) || d.signatures[l.ID].awaited() || s.Verifying.holdsUp(s, l) {
 			continue
 		}
-		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops, Widened: d.Widened, Narrow: s.offering() && waiting.Deaf()}
+		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, waiting, d.caller(s)), Hops: d.Hops, Widened: d.Widened, Narrow: s.offering() && waiting.Deaf()}
 		if d.branchOf(l).Target.Emergency {
 			out.Location = d.Location.at(l, "").Document
 		}
 		out.Recordable = !d.branchOf(l).Target.Emergency && s.Recorders.ahead(s.Directory, d).mayRecord(s.Directory, waiting, l)
+		if s.TrunkOf(l).CallsPerSecond > 0 {
+			l.Place.Second = s.Now.Unix()
+		}
 		out.Prepare(s.On(l), waiting)
 		d.Gathered()
 	}
@@ -354,7 +357,9 @@ func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 
 func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	b := d.branchOf(l)
-	if l.Place.Refusal = res.StatusCode; d.takeSignature(s, l, res) {
+	l.Place.Refusal = res.StatusCode
+	if followed := d.followRedirection(s, l, res); d.takeSignature(l, res) || followed {
+		d.failed(s, l, routing.Unavailable, true)
 		return
 	}
 	d.hasRefusal = true
@@ -515,12 +520,13 @@ func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
 	var host string
 	if b.Target.Kind == routing.URI {
 		host = hostOf(b.Target.Name).Name
-		l.Target = b.Target.Name
+		l.Target, l.Remote = b.Target.Name, "<"+b.Target.Name+">"
 	} else {
 		trunk, _ := s.Directory.Trunk(attempt.Trunk)
-		l.Trunk, l.Target, host = trunk.Name, sip.URI(routing.ForTrunk(trunk, b.Target.Name), cmp.Or(trunk.Domain, trunk.Host)), trunk.Host
+		number, domain := routing.ForTrunk(trunk, b.Target.Name), cmp.Or(trunk.Domain, trunk.Host)
+		l.Trunk, l.Target, l.Remote, host = trunk.Name, sip.URI(trunk.Prefix+number, domain), "<"+sip.URI(number, domain)+">", trunk.Host
 	}
-	if l.Remote = "<" + l.Target + ">"; flow.Transport.Reliable() {
+	if flow.Transport.Reliable() {
 		l.Path.Dial = sip.WithoutPort(host)
 	}
 }
@@ -535,6 +541,9 @@ func (s huntLegs) Look(target routing.Target) {
 
 // Flows takes an emergency call from this server if the trunk's own address is gone.
 func (s huntLegs) Flows(trunk string, emergency bool) []sip.Flow {
+	if !emergency && s.isDisabled(trunk) {
+		return nil
+	}
 	if !emergency {
 		return path.Reachable(s.View, s.Trunks.Flows(trunk))
 	}
@@ -548,6 +557,9 @@ func (s huntLegs) Flows(trunk string, emergency bool) []sip.Flow {
 }
 
 func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
+	if s.isDisabled(trunk) { // An emergency call has had its turn there.
+		return nil, false
+	}
 	if s.TrunkMoves(trunk) {
 		return nil, true
 	}
@@ -559,11 +571,14 @@ func (s huntLegs) Reached(target *routing.Target) {
 	if target.Number != "" && target.Tenant != "" && target.Tenant != s.Record.Tenant {
 		s.Record.Reach(reached(s.Directory, caller, *target, s.Now))
 	}
-	if target.Emergency {
+	if target.Share(s.Rand); target.Emergency {
 		s.raise(newAlarm(s.Directory, s.Record.ID, caller, *target, s.Now))
-		// Those that seem to be down come last.
-		target.Trunks = slices.SortedStableFunc(slices.Values(target.Trunks), func(x, y string) int {
-			return cmp.Compare(min(len(s.Trunks.Flows(y)), 1), min(len(s.Trunks.Flows(x)), 1))
-		})
+		lateness := func(trunk string) int { // Those that seem to be down come late, and those that are disabled last.
+			if s.isDisabled(trunk) {
+				return 2
+			}
+			return 1 - min(len(s.Trunks.Flows(trunk)), 1)
+		}
+		target.Trunks = slices.SortedStableFunc(slices.Values(target.Trunks), func(x, y string) int { return cmp.Compare(lateness(x), lateness(y)) })
 	}
 }

@@ -46,6 +46,9 @@ func (c *call) usesOf(l *leg.Leg) (uses []Scope) {
 	if limited(l) && l.Trunk != "" {
 		uses = append(uses, trunkScope(l))
 	}
+	if limited(l) && l.Place.Second != 0 {
+		uses = append(uses, rateScope(l))
+	}
 	if c.forwards(l) && !c.isDoubled(l) {
 		uses = append(uses, c.forwardScope())
 	}
@@ -84,10 +87,11 @@ func (m *limits) counted(s *step, e Counted) {
 		tenantFull, trunkFull := !l.Party.Feature && uses[tenantScope(l)] > tenantLines, uses[trunkScope(l)] > trunkLines
 		share := max(min(tenantLines, trunkLines)/forwardShare, minForwards)
 		waits := s.forwards(l) && s.othersForwards(uses) >= share
+		tooFast := trunk.CallsPerSecond > 0 && l.Place.Second != 0 && uses[rateScope(l)] > int(trunk.CallsPerSecond)
 		if s.exemptFromCounts(l) {
 			continue
 		}
-		if !tenantFull && !trunkFull && !waits {
+		if !tenantFull && !trunkFull && !waits && !tooFast {
 			l.Place.Counted = l.Ours || s.Script == nil || !m.rounds.holdsBack(s, uses, share)
 			continue
 		}
@@ -99,6 +103,8 @@ func (m *limits) counted(s *step, e Counted) {
 			s.end(routing.Failure{Status: sipgo.StatusBusyHere, Cause: limitCause}, s.Now)
 		case tenantFull:
 			s.Hunt.failed(s, l, routing.Failure{Status: sipgo.StatusForbidden, Cause: limitCause}, false)
+		case !trunkFull && !waits:
+			s.Hunt.awaitRate(s, l)
 		case !trunkFull:
 			s.Hunt.awaitTurn(s, l)
 		default:

@@ -145,15 +145,13 @@ func (own *signature) putOn(l *leg.Leg) (fields txn.Fields) {
 	return fields.With("Date", own.at.UTC().Format(http.TimeFormat)).With("Identity", own.identity)
 }
 
-// takeSignature reports whether a response is an outside signer's. Its signature then goes to the route's next trunks. Its Contact is
-// not followed, since only provisioning says where calls go.
-func (d *dialler) takeSignature(s *step, l *leg.Leg, res *sipgo.Response) bool {
+// takeSignature reports whether a response is an outside signer's. Its signature then goes to the next trunks.
+func (d *dialler) takeSignature(l *leg.Leg, res *sipgo.Response) bool {
 	b := d.branchOf(l)
 	if !res.IsRedirection() || l.Trunk == "" || l.Party.Feature || signatureFields(res) == "" {
 		return false
 	}
 	b.Signature, b.Flows = signatureFields(res), nil
-	d.failed(s, l, routing.Unavailable, true)
 	return true
 }
 

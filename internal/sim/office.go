@@ -33,6 +33,9 @@ var officeProvisioned = sync.OnceValue(func() directory.Directory {
 			Number: numberOf(t, shop), Destination: bob, Name: "Shop",
 			Hours: &directory.Hours{TimeZone: "Asia/Tokyo", Open: []string{"mon-sun 00:00-24:00"}, Holidays: []string{"01-01..12-31"}, Closed: carol},
 		})
+		carrier := &file.Trunks[t]
+		carrier.Headers, carrier.PassHeaders, carrier.CallsPerSecond = map[string]string{"X-Account": tenant.Name}, []string{"User-Agent"}, 100
+		carrier.Codecs = []string{"pcmu", "pcma", "opus"}
 		file.Trunks = append(file.Trunks, directory.Trunk{Name: pbx, Host: hostOf(t, pbxIndex).String(), Serves: []string{tenant.Name}})
 	}
 	file.Emergency = []directory.Emergency{{Number: emergency, Trunks: []string{"t0"}}}

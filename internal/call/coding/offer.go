@@ -24,6 +24,8 @@ type Needs struct {
 	Recordable bool
 	// Widest adds all to which a mixer can convert, even if the waiting end has G.711.
 	Widest bool
+	// Among, if set, names the codecs of which the offer should have one.
+	Among []string
 }
 
 // FirstOffer returns the codecs, with their numbers, of the INVITE by which an end is called for a waiting one. With none it has no offer.
@@ -43,6 +45,10 @@ func FirstOffer(waiting *session.Session, callee Callee, needs Needs) sdp.Codecs
 	}
 	if first := ownSpeech(codecs); needs.Recordable { // The others stay, since the callee may have none of those.
 		codecs = slices.Concat(first, codecs.Without(first))
+	}
+	if len(needs.Among) > 0 && !codecs.HasNamed(needs.Among) {
+		callee.Phone = true // Its trunk may name Opus.
+		return callee.widest(codecs)
 	}
 	if needs.Widest || !slices.ContainsFunc(codecs, callee.knowsAsG711) {
 		return callee.widest(codecs)

@@ -151,6 +151,16 @@ func (b *Branch) Postpone(now time.Time, wait time.Duration) time.Duration {
 	return now.Sub(b.postponed)
 }
 
+// Repeat has an attempt made once more at a later time, and reports true, unless the branch would then have waited for longest.
+func (b *Branch) Repeat(attempt Attempt, now, at time.Time, longest time.Duration) bool {
+	if b.postponed = cmp.Or(b.postponed, now); at.Sub(b.postponed) >= longest {
+		return false
+	}
+	b.resumeAt = at
+	b.Retry(attempt)
+	return true
+}
+
 // Retry has an attempt made once more, before any other.
 func (b *Branch) Retry(attempt Attempt) { b.Extra = slices.Insert(b.Extra, 0, attempt) }
 

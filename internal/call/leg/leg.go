@@ -127,6 +127,16 @@ type Place struct {
 	Wrap     *Wrap    `cbor:"121,keyasint,omitempty" level:"2"`
 	// Attestation is that with which we signed its INVITE.
 	Attestation string `cbor:"160,keyasint,omitempty" level:"2"`
+	// Passed are the headers of a caller's INVITE that a trunk lists.
+	Passed []Header `cbor:"280,keyasint,omitempty" level:"4"`
+	// Second is the one, in Unix time, in which it counts against its trunk's rate; zero if that has none.
+	Second int64 `cbor:"281,keyasint,omitempty" level:"4"`
+}
+
+// Header is one field of a SIP message.
+type Header struct {
+	Name  string `cbor:"1,keyasint"`
+	Value string `cbor:"2,keyasint"`
 }
 
 // Wrap is the time that an agent gets after a call.

@@ -23,7 +23,7 @@ const crossPatience = 2 * time.Second
 type offers struct{ Side }
 
 func (s offers) site() session.Site {
-	return session.Site{RTP: s.Advertised(s.Audio.Anchor), Rand: s.Rand}
+	return session.Site{RTP: s.Advertised(s.Audio.Anchor), Rand: s.Rand, Codecs: s.TrunkOf(s.Leg).Codecs}
 }
 
 // firstFrame returns the frame of our first offer to the end.

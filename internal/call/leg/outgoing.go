@@ -112,7 +112,7 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
 	// A callee that accepts SRTP need not offer it. And an emergency service is not to wait for the save before its ACK.
 	mustOffer := !s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered || s.Place.Emergency
-	needs := coding.Needs{Offer: mustOffer, Renegotiable: waiting.State == Up && !o.Narrow, Recordable: o.Recordable, Widest: o.Widened}
+	needs := coding.Needs{Offer: mustOffer, Renegotiable: waiting.State == Up && !o.Narrow, Recordable: o.Recordable, Widest: o.Widened, Among: s.TrunkOf(s.Leg).Codecs}
 	if codecs := coding.FirstOffer(&waiting.Session, s.asCallee(s.View), needs); len(codecs) > 0 {
 		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)
 		o.Version = s.Session.Number(&o.Offer, s.Rand)
@@ -339,6 +339,7 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 			s.Session.Remote = sdp.Description{}
 		}
 	case d.Known():
+		d.Codecs = d.Codecs.Only(s.TrunkOf(s.Leg).Codecs)
 		s.offers().setRemote(d)
 		s.Ack.Exchange = session.OfferReceived
 		if s.EncryptionOf(s.Leg).offered && d.Crypto.Suite == "" && s.State != Clearing {

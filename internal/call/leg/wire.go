@@ -119,7 +119,9 @@ func (w wire) contact() txn.Fields {
 		flow.Local = w.home()
 		w.Life.Reroute() // Its requests may go there from now on, and nothing watches that address for it.
 	}
-	return txn.Fields("").With("Contact", w.Contact(w.origin(flow)))
+	origin := w.origin(flow)
+	origin.Name = w.TrunkOf(w.Leg).ContactHost
+	return txn.Fields("").With("Contact", w.Contact(origin))
 }
 
 // Stray returns what to send for a message of a dialog that is over: for a response to an INVITE, whatever

@@ -39,7 +39,7 @@ func (r router) short(tenant string, p plan, digits string) Target {
 	if !routed {
 		return Refuse(NotFound)
 	}
-	return r.outside(tenant, digits, route.Trunks)
+	return r.outside(tenant, digits, route)
 }
 
 // hasOwnRoute reports whether a route names the whole of a short number, which then is no local one.

@@ -74,6 +74,8 @@ type Target struct {
 	// Until At has looked at them: the hours of its number and its own, and whether the tenant's night switch is on.
 	numberHours, groupHours *directory.Hours
 	night                   bool
+	// weights are those of its route, for Share.
+	weights map[string]int
 }
 
 // IsScripted reports whether the cluster itself answers the target.
@@ -194,7 +196,7 @@ func (r router) follow(tenant string, to directory.Destination) Target {
 		if server, _ := r.dir.Trunk(trunk); server.IsFeatureServer() && server.Admits(tenant) {
 			return Target{Kind: Trunks, Tenant: tenant, Name: number, Trunks: []string{trunk}, Ring: outsideRing, Feature: true}
 		}
-		return r.outside(tenant, number, []string{trunk})
+		return r.outside(tenant, number, directory.Route{Trunks: []string{trunk}})
 	}
 	if strings.HasPrefix(string(to), "sip:") || strings.HasPrefix(string(to), "sips:") {
 		return Target{Kind: URI, Tenant: tenant, Name: string(to), Ring: outsideRing}
@@ -287,12 +289,12 @@ func (r router) dialPublic(tenant, dialled string) Target {
 		return Refuse(NotFound)
 	}
 	route, _ := r.dir.Route(tenant, number)
-	return r.outside(tenant, number, route.Trunks)
+	return r.outside(tenant, number, route)
 }
 
-func (r router) outside(tenant, number string, trunks []string) Target {
-	target := Target{Tenant: tenant, Name: number}
-	trunks = slices.DeleteFunc(slices.Clone(trunks), func(name string) bool {
+func (r router) outside(tenant, number string, route directory.Route) Target {
+	target := Target{Tenant: tenant, Name: number, weights: route.Weights}
+	trunks := slices.DeleteFunc(slices.Clone(route.Trunks), func(name string) bool {
 		trunk, _ := r.dir.Trunk(name)
 		return misreadBy(trunk, number)
 	})

@@ -23,6 +23,9 @@ type mergePatch map[string]any
 // maxPatchFields bounds each object of a patch, since merging takes the square of its fields.
 const maxPatchFields = 1000
 
+// namedByUsers are the fields whose own keys are names, and keep their case.
+var namedByUsers = []string{"headers", "weights"}
+
 // lower returns the patch with its fields in lower case at every depth, since they are decoded in any case but merged in one.
 func (p mergePatch) lower() (lower mergePatch, err error) {
 	if len(p) > maxPatchFields {
@@ -34,10 +37,13 @@ func (p mergePatch) lower() (lower mergePatch, err error) {
 		if _, twice := lower[field]; twice {
 			return nil, fmt.Errorf("%s is given twice", field)
 		}
-		if inner, nested := value.(map[string]any); nested {
+		if inner, nested := value.(map[string]any); nested && !slices.Contains(namedByUsers, field) {
 			if value, err = mergePatch(inner).lower(); err != nil {
 				return nil, err
 			}
+		}
+		if names, nested := value.(map[string]any); nested && len(names) > maxPatchFields {
+			return nil, fmt.Errorf("an object has more than %d fields", maxPatchFields)
 		}
 		lower[field] = value
 	}

@@ -1,6 +1,11 @@
 package admin
 
-import "testing"
+import (
+	"testing"
+
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
+)
 
 func TestNullClearsASecretOrIsRefused(t *testing.T) {
 	h := newHarness(t)
@@ -50,5 +55,22 @@ func TestAnEmptySecretInAPatchIsRefused(t *testing.T) {
 		{phone, `{"Password":""}`, 422, "password is empty"},
 		{phone, `{"voicemail":{"pin":""}}`, 422, "voicemail.pin is empty"},
 		{"PATCH /v1/trunks/main", `{"password":""}`, 422, "password is empty"},
+	})
+}
+
+func TestAPatchKeepsTheCaseOfNamesInAMapAndRefusesBadOnes(t *testing.T) {
+	h := newHarness(t)
+	h.write(cluster.StartAt(level.Four)...)
+	const trunk = "/v1/trunks/main"
+	h.expect(h.client, "hush", []exchange{
+		{"PATCH " + trunk, `{"Headers":{"X-Account":"1","X-Old":"2"}}`, 200, `"updated":1`},
+		{"PATCH " + trunk, `{"headers":{"X-Account":"3","X-Old":null}}`, 200, `"updated":1`},
+		{"PATCH " + trunk, `{"headers":{"VIA":"1"}}`, 422, "VIA is a header that Stayline writes itself"},
+		{"PATCH " + trunk, `{"headers":{"X-A":"hush\r\nVia: 1"}}`, 422, "headers must be one line"},
+		{"PATCH " + trunk, `{"pass_headers":["f"]}`, 422, "a header's whole name"},
+		{"PATCH " + trunk, `{"codecs":["g711"]}`, 422, "pcmu, pcma"},
+		{"PATCH " + trunk, `{"prefix":"1@"}`, 422, "prefix"},
+		{"PUT /v1/routes/+44", `{"trunks":["main"],"weights":{"Main":1}}`, 422, "not among the route's trunks"},
+		{"GET /v1/export", "", 200, `"headers":{"X-Account":"3"}`},
 	})
 }

@@ -172,6 +172,7 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 		e.within(at, "max_probed_calls", *t.MaxProbedCalls, maxCount)
 	}
 	e.checkTrunkRole(at, t)
+	e.checkAdaptation(at, t)
 	if t.Register && t.Username == "" {
 		e.fail(at, "register", "a trunk that registers needs a username")
 	}

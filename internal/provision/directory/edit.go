@@ -56,6 +56,7 @@ func (e *edit) file(file File, prune bool) {
 			e.needs(at, "tenant", Ref{Kind: KindTenant, Name: route.Tenant})
 		}
 		e.needsTrunks(at, KindRoute, route.Trunks)
+		e.checkWeights(at, route)
 		e.put(at, Ref{KindRoute, route.Tenant, route.Prefix}, codec.Encode(route))
 	}
 	for i, emergency := range file.Emergency {

@@ -175,6 +175,15 @@ type Trunk struct {
 	Sign         bool         `yaml:"sign,omitempty" json:"sign,omitempty" level:"2"`
 	Verify       bool         `yaml:"verify,omitempty" json:"verify,omitempty" level:"2"`
 	CalledNumber CalledNumber `yaml:"called_number,omitempty" json:"called_number,omitempty" level:"2" doc:"request-uri, to or p-called-party-id."`
+
+	Disabled       bool              `yaml:"disabled,omitempty" json:"disabled,omitempty" level:"4" doc:"It takes no new calls, but for emergency calls that no other trunk takes."`
+	Prefix         string            `yaml:"prefix,omitempty" json:"prefix,omitempty" level:"4" doc:"It goes before the number in the Request-URI."`
+	FromUser       string            `yaml:"from_user,omitempty" json:"from_user,omitempty" level:"4" doc:"It stands in From in place of the caller's number."`
+	ContactHost    string            `yaml:"contact_host,omitempty" json:"contact_host,omitempty" level:"4" doc:"It stands in the Contact of calls in place of our address."`
+	Headers        map[string]string `yaml:"headers,omitempty" json:"headers,omitempty" level:"4" doc:"They are added to the first INVITE of each call to it."`
+	PassHeaders    []string          `yaml:"pass_headers,omitempty" json:"pass_headers,omitempty" level:"4" doc:"The headers of first INVITEs that pass to and from it."`
+	Codecs         []string          `yaml:"codecs,omitempty" json:"codecs,omitempty" level:"4" doc:"Those to use with it, in order: pcmu, pcma, g722, g729 or opus."`
+	CallsPerSecond limit.Positive    `yaml:"calls_per_s,omitempty" json:"calls_per_s,omitempty" level:"4" minimum:"1" doc:"How many calls may leave on it in a second, on all servers together."`
 }
 
 // CalledNumber says where a carrier's INVITE is read first for the number that was called. That is its Request-URI otherwise.
@@ -189,9 +198,10 @@ const (
 // Route sends the E.164 numbers that start with Prefix to the first of Trunks that takes the call.
 // A Prefix without a plus is for short numbers, as they are dialled. The longest prefix wins, and a tenant's own route wins over a general one.
 type Route struct {
-	Prefix string   `yaml:"prefix" json:"prefix"`
-	Tenant string   `yaml:"tenant,omitempty" json:"tenant,omitempty"`
-	Trunks []string `yaml:"trunks" json:"trunks"`
+	Prefix  string         `yaml:"prefix" json:"prefix"`
+	Tenant  string         `yaml:"tenant,omitempty" json:"tenant,omitempty"`
+	Trunks  []string       `yaml:"trunks" json:"trunks"`
+	Weights map[string]int `yaml:"weights,omitempty" json:"weights,omitempty" level:"4" doc:"The trunks' shares of the calls. A trunk without one is a spare."`
 }
 
 // Directory answers from one consistent version of the provisioning, without blocking.

@@ -176,19 +176,25 @@ func (d *Dialog) Next() uint32 {
 type Origin struct {
 	Transport sip.Transport
 	Address   netip.AddrPort
+	// Name, if set, stands for the IP address in a Contact.
+	Name string
 }
 
 // Contact returns the value of our Contact header. It is a sips: URI if the end uses those (§8.1.1.8, §12.1.1).
 func (d *Dialog) Contact(o Origin) string {
+	host := o.Address.String()
+	if o.Name != "" {
+		host = o.Name + host[strings.LastIndexByte(host, ':'):]
+	}
 	switch {
 	case o.Transport == sip.UDP:
-		return "<sip:call@" + o.Address.String() + ">"
+		return "<sip:call@" + host + ">"
 	case o.Transport.Secure() && (d.Secure || strings.HasPrefix(d.hop(), "sips:")):
-		return "<sips:call@" + o.Address.String() + ">"
+		return "<sips:call@" + host + ">"
 	case o.Transport == sip.WSS && !strings.EqualFold(d.NextHop().Transport, "wss"): // RFC 7118 §5.2 has only ws, but an end that writes wss takes ws for plain.
-		return "<sip:call@" + o.Address.String() + ";transport=ws>"
+		return "<sip:call@" + host + ";transport=ws>"
 	}
-	return "<sip:call@" + o.Address.String() + ";transport=" + strings.ToLower(o.Transport.String()) + ">"
+	return "<sip:call@" + host + ";transport=" + strings.ToLower(o.Transport.String()) + ">"
 }
 
 // Request is one of our requests. Its branch follows from our tag and its CSeq, so a new owner can repeat

@@ -78,6 +78,23 @@ func (list Codecs) where(wanted func(Codec) bool) Codecs {
 	return kept
 }
 
+// Only returns the codecs with the given names, in the order of those, and then the ones that carry no speech. A list that
+// has none of them is returned whole.
+func (list Codecs) Only(names []string) (kept Codecs) {
+	for _, name := range names {
+		kept = append(kept, list.where(func(c Codec) bool { return c.named(name) && !slices.Contains(kept, c) })...)
+	}
+	if len(kept) == 0 {
+		return list
+	}
+	return append(kept, list.where(func(c Codec) bool { return !c.Voice() })...)
+}
+
+// HasNamed reports whether a codec with any of the names is listed.
+func (list Codecs) HasNamed(names []string) bool {
+	return slices.ContainsFunc(list, func(c Codec) bool { return slices.ContainsFunc(names, c.named) })
+}
+
 // Keypad returns those of the codecs that carry DTMF.
 func (list Codecs) Keypad() Codecs {
 	return list.where(func(c Codec) bool { return c.named("telephone-event") })

@@ -74,6 +74,8 @@ type Session struct {
 type Site struct {
 	RTP  netip.AddrPort
 	Rand *rand.Rand
+	// Codecs, if set, names those to which the descriptions keep where they can.
+	Codecs []string
 }
 
 // Codecs returns those on which the end and we agree, under the end's numbers.
@@ -99,7 +101,7 @@ func (s *Session) Wants() sdp.Codecs {
 // Describe fills a frame, which says how the audio is carried, with our address, our key and the codecs.
 func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, ptime int) sdp.Description {
 	frame.RTP, frame.Named, frame.RTCPPort, frame.RTCPHost = at.RTP, sdp.Named{}, 0, netip.Addr{}
-	frame.Codecs, frame.Ptime = codecs.InOneStream(), ptime
+	frame.Codecs, frame.Ptime = codecs.Only(at.Codecs).InOneStream(), ptime
 	if suite := frame.Crypto.Suite; suite != "" {
 		if s.Key == "" || s.Local.Known() && s.Local.Crypto.Suite != suite {
 			s.Key = sdp.NewKey(suite, at.Rand)

@@ -124,6 +124,7 @@ func (m *Manager) reconcile() {
 		}
 		if l != nil {
 			l.wanted, _ = m.dir.Trunk(name)
+			l.wanted.Register = l.wanted.Register && !l.wanted.Disabled // So the carrier sends its calls elsewhere.
 			l.pin = cmp.Or(pins[name], l.ip)
 			l.advance()
 		}

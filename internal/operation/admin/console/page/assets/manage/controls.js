@@ -47,6 +47,25 @@ export const amount = (unit, usual) => ({
   },
 });
 
+/**
+ * A map, which is typed as one "name: value" to a line.
+ * @type {(placeholder: string, parse?: (typed: string) => string | number) => Type}
+ */
+export function pairs(placeholder, parse = (typed) => typed) {
+  const lines = (/** @type {object | undefined} */ value) => Object.entries(value ?? {}).map((pair) => pair.join(": "));
+  return {
+    show: (value) => lines(value).join(", "),
+    edit(value, set) {
+      const input = make("textarea", { placeholder, value: lines(value).join("\n"), rows: 3 });
+      input.oninput = () => {
+        const typed = input.value.split("\n").filter((line) => line.trim()).map((line) => line.split(":"));
+        set(typed.length ? Object.fromEntries(typed.map(([name, ...rest]) => [name.trim(), parse(rest.join(":").trim())])) : undefined);
+      };
+      return input;
+    },
+  };
+}
+
 /** @type {Type} */
 export const toggle = {
   layout: "toggle",

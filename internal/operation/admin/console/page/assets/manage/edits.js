@@ -12,8 +12,11 @@ const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
 /** @type {(path: string, outer: string) => boolean} */
 export const within = (path, outer) => `${path}.`.startsWith(`${outer}.`);
 
+/** A key can have a dot, as a trunk’s name does. In a path that is this character. */
+const dot = "\0";
+
 /** @type {(thing: Thing, path: string) => any} */
-export const valueAt = (thing, path) => path.split(".").reduce((inner, step) => inner?.[step], thing);
+export const valueAt = (thing, path) => path.split(".").reduce((inner, step) => inner?.[step.replaceAll(dot, ".")], thing);
 
 /**
  * @param {Thing} thing
@@ -21,7 +24,8 @@ export const valueAt = (thing, path) => path.split(".").reduce((inner, step) => 
  * @param {unknown} value
  */
 export function setAt(thing, path, value) {
-  const [step, ...rest] = path.split(".");
+  const [first, ...rest] = path.split(".");
+  const step = first.replaceAll(dot, ".");
   if (rest.length === 0) return void (thing[step] = value);
   if (!thing[step]) implied.add((thing[step] = {}));
   setAt(thing[step], rest.join("."), value);
@@ -41,7 +45,8 @@ export function differences(before, after) {
   return Object.keys({ ...before, ...after }).flatMap((key) => {
     if (same(before[key], after[key])) return [];
     const inner = isObject(after[key]) ? differences(before[key] ?? {}, after[key]) : [];
-    return inner.length > 0 || (isObject(before[key]) && isObject(after[key])) ? inner.map((path) => `${key}.${path}`) : [key];
+    const step = key.replaceAll(".", dot);
+    return inner.length > 0 || (isObject(before[key]) && isObject(after[key])) ? inner.map((path) => `${step}.${path}`) : [step];
   });
 }
 

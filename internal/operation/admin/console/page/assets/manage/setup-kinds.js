@@ -1,7 +1,7 @@
 // @ts-check
 // What only the operator has, as its lists and forms show it.
 import { link } from "../dom.js";
-import { amount, choice, many, newPassword, oneOf, secret, text, toggle, typedItem } from "./controls.js";
+import { amount, choice, many, newPassword, oneOf, pairs, secret, text, toggle, typedItem } from "./controls.js";
 import { destination } from "./destinations.js";
 import { apiPath } from "./frame.js";
 import { numbersWith, ownNumber, record } from "./office-kinds.js";
@@ -122,6 +122,7 @@ const trunks = {
         { path: "host", label: "Host", type: text(), required: true, help: "The carrier’s DNS name or IP address, with or without a port." },
         { path: "transport", label: "Transport", type: choice([undefined, "UDP"], ["tcp", "TCP"], ["tls", "TLS"]) },
         { path: "sources", label: "Other networks that its calls come from", type: many(typedItem("Type one such as 198.51.100.0/28, and press Enter", asNetwork)), check: checkNetworks },
+        { path: "disabled", label: "Out of service", type: toggle, help: "Calls that are up go on. An emergency call still tries it last." },
       ],
     },
     {
@@ -144,6 +145,18 @@ const trunks = {
       ],
     },
     {
+      title: "What the carrier asks for",
+      folded: true,
+      fields: [
+        { path: "prefix", label: "Prefix before each called number", type: text() },
+        { path: "from_user", label: "User in From", type: text("The caller’s number") },
+        { path: "contact_host", label: "Host in Contact", type: text("Our address") },
+        { path: "codecs", label: "Codecs, in order", type: many(typedItem("Type pcmu, pcma, g722, g729 or opus, and press Enter", (typed) => typed), true) },
+        { path: "headers", label: "Headers to add", type: pairs("X-Account: 1234"), help: "One to a line." },
+        { path: "pass_headers", label: "Headers to pass on", type: many(typedItem("Type one such as User-to-User, and press Enter", (typed) => typed)) },
+      ],
+    },
+    {
       title: "Security",
       folded: true,
       fields: [
@@ -158,6 +171,7 @@ const trunks = {
       folded: true,
       fields: [
         { path: "max_calls", label: "Calls at once", type: amount("calls", "1000") },
+        { path: "calls_per_s", label: "The carrier’s limit on new calls", type: amount("a second", "None") },
         { path: "reinvites_per_s", label: "The carrier’s limit on re-INVITEs", type: amount("a second", "None") },
         { path: "max_probed_calls", label: "Silent calls that a server probes often", type: amount("calls", "Up to 64"), help: "These are billed to the second even if their party vanishes." },
         { path: "address", label: "Service address", type: text("Chosen by the cluster"), help: "The one that its signalling leaves from, or “any”." },
@@ -188,6 +202,7 @@ const routes = {
       { path: "prefix", label: "Prefix", type: text(), required: true, fixed: true, help: "A plus alone matches every number, and +44 those of one country. Without a plus it matches short numbers." },
       { path: "tenant", label: "Only for the tenant", type: tenant("All tenants"), fixed: true },
       trunksInOrder,
+      { path: "weights", label: "Shares of the calls", type: pairs("north: 3", Number), help: "One trunk to a line. A trunk without a share is a spare." },
     ],
   }],
 };

@@ -1,0 +1,126 @@
+package call
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/hunt"
+	"stayline/internal/call/leg"
+	"stayline/internal/call/routing"
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+// What a trunk's settings ask of the calls that it carries.
+
+const (
+	// maxPassed bounds, in bytes, the headers that a caller passes on, since each save of its call has them.
+	maxPassed = 1024
+	// rateWait is how long a call waits for a turn on its last trunk.
+	rateWait = 4 * time.Second
+)
+
+// passedIn returns the headers of a caller's INVITE that its own trunk lists, or one to which it is routed.
+func (s *step) passedIn(req *sipgo.Request, caller *leg.Leg, target routing.Target) (passed []leg.Header) {
+	names := s.TrunkOf(caller).PassHeaders
+	for _, name := range target.Trunks {
+		if trunk, _ := s.Directory.Trunk(name); caller.Trunk == "" {
+			names = slices.Concat(names, trunk.PassHeaders)
+		}
+	}
+	size := 0
+	for i, name := range names {
+		if listsHeader(names[:i], name) {
+			continue
+		}
+		for _, value := range sip.Values(req, name) {
+			if grown := size + len(name) + len(value); grown <= maxPassed && !strings.ContainsAny(value, "\r\n") {
+				passed, size = append(passed, leg.Header{Name: name, Value: value}), grown
+			}
+		}
+	}
+	return passed
+}
+
+func listsHeader(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(listed string) bool { return strings.EqualFold(listed, name) })
+}
+
+// extras returns the trunk's own headers, and those of the caller's that the callee may have. A caller cannot add to the
+// trunk's own, nor make an emergency call larger.
+func (p *presentation) extras(l, caller *leg.Leg) (fields txn.Fields) {
+	var own []string
+	if len(p.trunk.Headers) > 0 {
+		own = slices.Sorted(maps.Keys(p.trunk.Headers))
+	}
+	for _, name := range own {
+		fields = fields.With(name, p.trunk.Headers[name])
+	}
+	for _, h := range caller.Place.Passed {
+		wanted := listsHeader(p.trunk.PassHeaders, h.Name) || l.Trunk == "" && caller.Trunk != ""
+		if wanted && !p.target.Emergency && !listsHeader(own, h.Name) {
+			fields = fields.With(h.Name, h.Value)
+		}
+	}
+	return fields
+}
+
+// followRedirection puts next the provisioned trunks that a carrier's 3xx names, the highest q first, and reports whether
+// there were any. The number stays the one that was dialled and allowed, and no trunk is tried twice.
+func (d *dialler) followRedirection(s *step, l *leg.Leg, res *sipgo.Response) bool {
+	b := d.branchOf(l)
+	if !res.IsRedirection() || l.Trunk == "" || l.Party.Feature || b.Next > len(b.Target.Trunks) {
+		return false
+	}
+	rank := func(c *sipgo.ContactHeader) float64 {
+		q, _ := strconv.ParseFloat(c.Params.GetOr("q", "1"), 64) // One that cannot be read comes last.
+		return q
+	}
+	contacts := slices.SortedStableFunc(slices.Values(sip.Contacts(&res.MessageData)), func(x, y *sipgo.ContactHeader) int { return cmp.Compare(rank(y), rank(x)) })
+	trunks := slices.Clone(b.Target.Trunks[:b.Next])
+	add := func(names []string) {
+		for _, name := range names {
+			if !slices.Contains(trunks, name) {
+				trunks = append(trunks, name)
+			}
+		}
+	}
+	for _, contact := range contacts {
+		add(routing.TrunksAt(s.Directory, contact.Address, b.Target.Name))
+	}
+	if len(trunks) == b.Next {
+		return false
+	}
+	add(b.Target.Trunks[b.Next:])
+	b.Target.Trunks, b.Flows, b.Extra, b.LastResort = trunks, nil, nil, false
+	return true
+}
+
+// isDisabled reports whether a trunk takes only the emergency calls that no other will.
+func (s *step) isDisabled(name string) bool {
+	trunk, _ := s.Directory.Trunk(name)
+	return trunk.Disabled
+}
+
+// rateScope counts the calls that leave on a trunk in one second of the clock, on all servers.
+func rateScope(l *leg.Leg) Scope {
+	return Scope("rate/" + l.Trunk + "/" + strconv.FormatInt(l.Place.Second, 10))
+}
+
+// awaitRate withdraws a leg that is over its trunk's rate. The call takes the next trunk, or else waits for a later second.
+func (d *dialler) awaitRate(s *step, l *leg.Leg) {
+	b := d.branchOf(l)
+	s.Note(leg.LegsChanged) // The leg's place is free only once that is stored.
+	next := s.Now.Truncate(time.Second).Add(time.Second + time.Duration(s.Rand.Int64N(int64(time.Second/2))))
+	if b.Flows = nil; !b.HasMore() && b.Repeat(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow}, s.Now, next, rateWait) {
+		s.leave(l)
+		return
+	}
+	d.failed(s, l, routing.Failure{Status: sipgo.StatusServiceUnavailable, Cause: limitCause}, true)
+}

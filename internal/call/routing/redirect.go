@@ -1,0 +1,31 @@
+package routing
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+)
+
+// TrunksAt returns the carriers' trunks that a redirection's URI names by their host, domain or name, and that can dial the number.
+func TrunksAt(dir directory.Directory, uri sipgo.Uri, number string) (names []string) {
+	for _, trunk := range dir.Trunks() {
+		usual := "5060"
+		if sip.ParseTransport(trunk.Transport).Secure() {
+			usual = "5061"
+		}
+		is := func(hostPort string) bool {
+			host := sip.WithoutPort(hostPort)
+			port := strings.TrimPrefix(hostPort[len(host):], ":")
+			return host != "" && strings.EqualFold(host, uri.Host) && (uri.Port == 0 || strconv.Itoa(uri.Port) == cmp.Or(port, usual))
+		}
+		if (is(trunk.Host) || is(trunk.Domain) || is(trunk.Name)) && !trunk.IsFeatureServer() && !misreadBy(trunk, number) {
+			names = append(names, trunk.Name)
+		}
+	}
+	return names
+}

@@ -80,6 +80,8 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [tenants-and-privacy](tenants-and-privacy.md): Calls between tenants, and hidden numbers.
 - [signed-calls](signed-calls.md): STIR/SHAKEN without holding up other calls.
 - [fax](fax.md): Treating T.38 as a codec.
+- [any-carrier](any-carrier.md): A trunk's prefix, headers, codecs and rate, and a route's weights.
+- [emergency-without-the-store](emergency-without-the-store.md): An emergency call goes on while the store takes no writes.
 
 ## Phones and connections
 
@@ -105,6 +107,8 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [one-stream](one-stream.md): Sending each party one SRTP stream.
 - [direct-media](direct-media.md): Direct media, and host names in SDP.
 - [ringing-tone](ringing-tone.md): When the cluster plays the ringing tone.
+- [audio-from-another-address](audio-from-another-address.md): Hearing a party whose audio comes from another address than its SIP.
+- [cut-from-one-carrier](cut-from-one-carrier.md): Moving a carrier's audio off a server that is cut from it.
 
 ## Menus, voicemail and the contact centre
 
@@ -125,6 +129,8 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [reported-loss](reported-loss.md): Recording the loss that a phone reports in RTCP.
 - [record-archive](record-archive.md): Moving records from the store to the members' disks exactly once.
 - [refused-records](refused-records.md): Telling a bad record from a bad webhook.
+- [bills-by-arrival](bills-by-arrival.md): Bills that do not depend on the order in which a call reads its messages.
+- [echoes](echoes.md): When a 200 shows that a silent party is still there.
 
 ## Provisioning and operation
 
@@ -138,6 +144,9 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [office-page](office-page.md): How the page's forms are made, and how two people's edits meet.
 - [wallboard](wallboard.md): Today's counts for each queue, on a page that never passes old figures off as live.
 - [lists-at-size](lists-at-size.md): Lists and exports with 600,000 phones.
+- [names-used-again](names-used-again.md): Telling a thing from an earlier one of its name.
+- [token-scopes](token-scopes.md): What each token may reach, and why hearing is a right of its own.
+- [oldest-level](oldest-level.md): Why servers run only from level 3, and how older clusters open.
 
 ## Speed and size
 
@@ -157,6 +166,8 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [separate-machines](separate-machines.md): What runs on separate machines showed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What a release of fixes cost in speed.
 - [cost-of-level-1](cost-of-level-1.md): What the changes of level 1 cost.
+- [routes-and-plans](routes-and-plans.md): Routes and plans that are kept, and not rebuilt.
+- [cost-of-level-3](cost-of-level-3.md): What the fixes of level 3 cost.
 
 ## The shape of the code
 
@@ -179,6 +190,8 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [merged-lab-runs](merged-lab-runs.md): What the lab found when new parts first ran together.
 - [quick-ci](quick-ci.md): Running CI's stages side by side.
 - [steady-ci](steady-ci.md): Strict checks that do not fail by chance.
+- [trusted-lab](trusted-lab.md): A lab whose verdict can be trusted.
+- [scenarios-at-level-3](scenarios-at-level-3.md): The scenarios and the scripts at level 3.
 
 ## Independent checks
 
@@ -195,6 +208,7 @@ Each of these was made by a model that had not written what it checked.
 - [manual-trial](manual-trial.md): Following the manual as a new user.
 - [newcomer-trial](newcomer-trial.md): Setting up two sites and an office from the manual and the page.
 - Whether changed tests stayed as strict: [the first reading](changed-tests.md), and then [checks](second-reading-checks.md), [calls](second-reading-calls.md), [digits and bills](second-reading-calls-and-bills.md), [connections](second-reading-connections.md), [phones](second-reading-phones.md), [data](second-reading-data.md), [restore and members](second-reading-restore-and-members.md), [late fixes](second-reading-late-fixes.md), [level 1](second-reading-level-1.md), [level 2](second-reading-level-2.md) and [queues and bills](second-reading-queues-and-bills.md).
+- [second-reading-level-4](second-reading-level-4.md): The changed tests, the proofs and the fixes of level 4.
 
 ## The limits of the promises
 
@@ -203,3 +217,4 @@ Each of these was made by a model that had not written what it checked.
 - [emergency-limits](emergency-limits.md): The limits that an emergency call can meet, and the test of each.
 - Where the documentation promises less than the specification, and why: [takeovers](narrowed-promises-takeover.md), [calls](narrowed-promises-calls.md), [phones](narrowed-promises-phones.md), [bills](narrowed-promises-bills.md) and [the store](narrowed-promises-store.md).
 - Suspected bugs, and what came of each: [takeovers](leads-takeover.md), [sites](leads-sites.md), [calls](leads-calls.md), [audio](leads-audio.md), [phones](leads-phones.md), [voicemail](leads-voicemail.md), [bills](leads-bills.md) and [the store](leads-store.md).
+- What was tried for known faults: [bills](attempts-bills.md), [calls](attempts-calls.md), [centre](attempts-centre.md), [cluster](attempts-cluster.md), [data](attempts-data.md), [interop](attempts-interop.md), [moves](attempts-moves.md), [stalls](attempts-stalls.md), [tenants](attempts-tenants.md). [These leads](leads-level-3.md) were left at level 3.

@@ -54,7 +54,8 @@ func openBugs(t *testing.T) (bugs []bug) {
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	page, err := os.ReadFile(filepath.Join(root, "README.md"))
 	nettest.Must(t, err)
-	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
+	_, limits, _ := strings.Cut(string(page), "\n## Limits\n")
+	limits, section, _ := strings.Cut(limits, "\n## Known issues\n")
 	described := regexp.MustCompile(`journal/bugs/[\w-]+\.md`).FindAllString(section, -1)
 	for _, b := range openBugs(t) {
 		if _, err := os.Stat(filepath.Join(root, b.journal())); err != nil {
@@ -62,8 +63,8 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 		}
 		if i := slices.Index(described, b.journal()); i >= 0 {
 			described = slices.Delete(described, i, i+1)
-		} else {
-			t.Errorf("the known issues do not link to %s", b.journal())
+		} else if !strings.Contains(limits, b.journal()) {
+			t.Errorf("neither the known issues nor the limits link to %s", b.journal())
 		}
 	}
 	for _, extra := range described {

@@ -84,6 +84,8 @@ type Addresses struct {
 type heldAddress struct {
 	epoch     ident.Epoch
 	confirmed bool
+	// travels says that the network still delivers it to the server that handed it over, which takes no more messages.
+	travels bool
 	// inherited is when it came from another holder; zero for the first.
 	inherited time.Time
 	// missedUntil is the end of the last time in which earlier holders may have missed the ends' messages.
@@ -270,6 +272,9 @@ func (a *Addresses) hold(address cluster.Address) {
 	if address.Planned && !address.Fixed && address.Refusals == 0 && address.Giver == 0 && a.Now().Sub(address.Handover.At) < seamless {
 		held.missedUntil, held.unreadSince = address.Handover.MissedUntil, address.Handover.At
 	}
+	if held.travels = address.Planned && !address.Fixed && a.Move.Usual > 0 && !a.Move.Slow(); held.travels {
+		a.Loop.After(a.Move.Usual, func() { a.travelled(address) })
+	}
 	delete(a.handovers, address.IP)
 	a.held[address.IP], a.homeView = held, nil
 	delete(a.refused, address.IP)
@@ -277,6 +282,14 @@ func (a *Addresses) hold(address cluster.Address) {
 	a.Service.Hold(address)
 	a.Takeover.Inherited(address.IP)
 	a.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
+}
+
+func (a *Addresses) travelled(address cluster.Address) {
+	if held := a.held[address.IP]; held.epoch == address.Epoch {
+		held.travels = false
+		a.held[address.IP] = held
+		a.Reconcile()
+	}
 }
 
 // Served reports whether each address that this node brings has a live holder.

@@ -7,7 +7,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/sip"
@@ -74,5 +76,24 @@ func TestAnAddressThatIsBetweenHoldersTakesItsAnchorsOrdersUnanswered(t *testing
 	m.orders.Submit(peer.ToHolder{Owner: firstHeir, IP: m.ip, Install: &media.Spec{}, Ticket: 1})
 	if relay.amended != 1 {
 		t.Errorf("the relay had it %d times", relay.amended)
+	}
+}
+
+type noTakeover struct{ Takeover }
+
+func (noTakeover) Inherited(netip.Addr) {}
+
+func TestAnHeirSendsNothingUntilTheNetworkWouldBringItTheAnswer(t *testing.T) {
+	const move = 100 * time.Millisecond
+	m := newMover()
+	clear(m.departures)
+	m.addresses.Move, m.addresses.Takeover, m.Reconcile = config.Move{Usual: move, Longest: move}, noTakeover{}, m.orders.RetryParked
+	m.addresses.hold(cluster.Address{IP: m.ip, Holder: leaver, Epoch: 2, Planned: true})
+	m.accept("call")
+	if m.loop.Advance(move - time.Millisecond); len(m.sent) != 0 {
+		t.Error("it has sent the 200 already")
+	}
+	if m.loop.Advance(time.Millisecond); len(m.sent) != 1 {
+		t.Error("it has not sent the 200")
 	}
 }

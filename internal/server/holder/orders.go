@@ -114,7 +114,7 @@ func (o *Orders) dispatch(order peer.ToHolder) bool {
 	switch {
 	case order.Repeated && order.Owner != o.Self && address.Epoch > order.AddressEpoch:
 		// Passed on, it could follow a later request that went straight to the new holder.
-	case o.Mover.awaitsHeir(order):
+	case o.Mover.awaitsHeir(order), order.Send != nil && o.Addresses.held[order.IP].travels: // Its answer would be lost.
 		return false
 	case o.Addresses.Holds(order.IP):
 		o.obey(order)

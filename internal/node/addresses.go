@@ -126,6 +126,9 @@ func (in *incarnation) Drawn(ip netip.Addr) bool { return in.mover.Drawn(ip) }
 // Missing implements server.Addresses.
 func (in *incarnation) Missing(ip netip.Addr) (from, to time.Time) { return in.mover.Missing(ip) }
 
+// Overhear implements holder.Service.
+func (in *incarnation) Overhear(ip netip.Addr) { in.transport.Overhear(ip) }
+
 // Release implements holder.Service.
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	delete(in.unopened, ip)

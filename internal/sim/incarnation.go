@@ -64,7 +64,8 @@ type incarnation struct {
 	relay          *relay
 	held           map[netip.Addr]bool
 	heldAt         map[netip.Addr]time.Duration
-	missing        map[netip.Addr]span          // When a story has an address off the interface.
+	missing        map[netip.Addr]span // When a story has an address off the interface.
+	overhearsUntil map[netip.Addr]time.Duration
 	askedAhead     map[netip.Addr]time.Duration // When it asked for each address that it was invited to draw.
 	reclaimedUntil time.Duration
 	// obeying is the owner whose order the loop is handling, if any.
@@ -95,6 +96,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		held:   map[netip.Addr]bool{}, links: map[ident.Incarnation]*link{}, connections: map[sip.Flow]*connection{},
 	}
 	w.incarnations[self.Incarnation], in.loans = in, loans{map[netip.Addr]clock.Boot{}, map[netip.Addr]lease.Verdict{}}
+	in.overhearsUntil = map[netip.Addr]time.Duration{}
 	in.relay, in.askedAhead, in.holder.Patience = newRelay(in), map[netip.Addr]time.Duration{}, w.plan.Move.Patience()
 	log := slog.New(logHandler{w, in.String()})
 	in.ledger = in.ledgerSession()
@@ -319,6 +321,10 @@ func (r *relay) Bridging() bool {
 }
 
 // Release implements holder.Service.
+func (in *incarnation) Overhear(ip netip.Addr) {
+	in.overhearsUntil[ip] = in.world.now + 400*time.Millisecond
+}
+
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	delete(in.held, ip)
@@ -395,7 +401,9 @@ func (in *incarnation) receive(data []byte, flow sip.Flow) {
 }
 
 func (in *incarnation) hears(flow sip.Flow) bool {
-	return in.held[flow.Local.Addr()] && !in.world.faults.hostCut.loses(sipIn, in.node, flow.Remote) && !slices.Contains(in.world.faults.unhearing, in.node)
+	ip := flow.Local.Addr()
+	listens := in.held[ip] || flow.Transport == sip.UDP && in.world.now < in.overhearsUntil[ip]
+	return listens && !in.world.faults.hostCut.loses(sipIn, in.node, flow.Remote) && !slices.Contains(in.world.faults.unhearing, in.node)
 }
 
 // handle takes what has been read even if its address has been released since, as a real node does.

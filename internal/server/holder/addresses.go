@@ -30,6 +30,8 @@ type Service interface {
 	// Whatever writes to the ledger takes the address from Hold. A write under the later revision of Confirm would shut the others out.
 	Hold(address cluster.Address)
 	Confirm(address cluster.Address)
+	// Overhear has the Release that follows go on taking the datagrams that reach this server, while the network follows the heir.
+	Overhear(ip netip.Addr)
 	// Release has no heir for an address that is retired.
 	Release(ip netip.Addr, heir ident.Incarnation)
 }
@@ -219,6 +221,10 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 // give stops using the address before the write is sent, since the write may commit at any later time.
 func (a *Addresses) give(address cluster.Address, to ident.Incarnation) {
 	a.beginHandover(address.IP)
+	// After an outage a message may be a late copy, which only the address's holder knows how to date.
+	if !address.Fixed && a.refused[address.IP] == 0 && a.Holds(address.IP) && a.Now().Sub(a.handovers[address.IP].MissedUntil) > txn.Timeout {
+		a.Service.Overhear(address.IP)
+	}
 	a.release(address.IP, to)
 	a.pass(address, to, true)
 }

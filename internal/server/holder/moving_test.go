@@ -22,13 +22,14 @@ import (
 // mover is a server that holds one address, and all of its ports that a move uses.
 type mover struct {
 	*Mover
-	orders  *Orders
-	loop    *looptest.Loop
-	ip      netip.Addr
-	left    func()
-	sent    []sip.Transport
-	givenTo ident.Incarnation
-	giving  []store.Op
+	orders    *Orders
+	loop      *looptest.Loop
+	ip        netip.Addr
+	left      func()
+	sent      []sip.Transport
+	givenTo   ident.Incarnation
+	giving    []store.Op
+	overhears bool
 }
 
 const leaver, firstHeir, secondHeir ident.Incarnation = 1, 2, 3
@@ -52,6 +53,7 @@ func newMover() *mover {
 
 func (m *mover) Expect(netip.Addr)                                 {}
 func (m *mover) Hold(cluster.Address)                              {}
+func (m *mover) Overhear(netip.Addr)                               { m.overhears = true }
 func (m *mover) Confirm(cluster.Address)                           {}
 func (m *mover) Release(netip.Addr, ident.Incarnation)             {}
 func (m *mover) HeldUpSince(sip.Flow, string, time.Time) time.Time { return time.Time{} }

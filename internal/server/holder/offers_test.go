@@ -97,3 +97,14 @@ func TestAnHeirSendsNothingUntilTheNetworkWouldBringItTheAnswer(t *testing.T) {
 		t.Error("it has not sent the 200")
 	}
 }
+
+func TestAGivenAddressIsOverheardUnlessItsMessagesMayBeLateCopies(t *testing.T) {
+	for since, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		m := newMover()
+		m.loop.Advance(since)
+		m.left()
+		if m.loop.Advance(time.Millisecond); m.overhears != want {
+			t.Errorf("%v after an outage it overhears: %t", since, m.overhears)
+		}
+	}
+}

@@ -38,6 +38,13 @@ func (t *Transport) Leave(ip netip.Addr, done func()) {
 	})
 }
 
+// Overhear lets an address that has been left take datagrams for deafTime after its release. Nothing is sent from it.
+func (t *Transport) Overhear(ip netip.Addr) {
+	if s := t.site(ip); s != nil {
+		s.overhears.Store(true)
+	}
+}
+
 func (s *site) leave() {
 	finished(s.ctx, s.arrivals.settled) // The address may only just have come.
 	streams := slices.DeleteFunc(s.stopAccepting(), func(c *stream) bool { return !c.movable() })

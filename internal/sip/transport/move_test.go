@@ -215,3 +215,22 @@ func TestAMarkWithACipherThatThisReleaseLacksEndsInAReset(t *testing.T) {
 	p.send(ping) // The socket's own reset is behind what the phone has, and is ignored.
 	p.wantResetFor(oldCipher)
 }
+
+func TestAnAddressThatIsOverheardTakesDatagramsAfterItsRelease(t *testing.T) {
+	r := newDrainRig(t, Config{})
+	phone, s := r.dial("udp"), r.site(r.ip)
+	r.leave()
+	r.Overhear(r.ip)
+	depart := s.depart
+	goOn := make(chan struct{})
+	s.depart = func() { <-goOn; depart() } // However slow the host is, it lingers until the datagrams have come.
+	defer close(goOn)
+	r.Release(r.ip)
+	for range 2 {
+		phone.send(phone.Register())
+		await(t, r.arrivals)
+	}
+	if s.open() {
+		t.Error("it may still send")
+	}
+}

@@ -38,6 +38,8 @@ type site struct {
 	unbound sync.Map // The error of each sip.Transport whose listener is still being tried.
 	// heirless says that nobody will adopt or reset its connections.
 	heirless atomic.Bool
+	// overhears says that its UDP socket lingers too.
+	overhears atomic.Bool
 
 	t       *Transport
 	local   netip.AddrPort // For UDP and TCP.
@@ -137,7 +139,9 @@ func (t *Transport) dialer() net.Dialer {
 // close stops all sending at once. Thousands of connections take a while to close, so that goes on behind it.
 func (s *site) close() {
 	s.cancel()
-	_ = s.udp.Close()
+	if !s.overhears.Load() {
+		_ = s.udp.Close()
+	}
 	s.t.closing.Store(s.local.Addr(), s)
 	s.t.group.Go(func() {
 		s.mu.Lock()
@@ -152,6 +156,7 @@ func (s *site) close() {
 			clock.Pause(s.lingering, deafTime)
 		}
 		s.depart()
+		_ = s.udp.Close()
 		for _, c := range streams {
 			c.close()
 		}
@@ -192,9 +197,11 @@ func (s *site) drawn() bool { return s.t.cfg.Drawn == nil || s.t.cfg.Drawn(s.loc
 
 func (s *site) readDatagrams() {
 	buffer, control, stamps := make([]byte, 1<<16), make([]byte, stampSize), stamps{wallAhead(time.Now(), clock.BootNow())}
-	for s.ctx.Err() == nil {
+	for {
 		n, controlSize, _, from, err := s.udp.ReadMsgUDPAddrPort(buffer, control)
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
 			continue
 		}
 		read := time.Now() // One reading gives both the age and the date, so that a pause here cannot come between them.

@@ -9,4 +9,6 @@ That is read from the code and from a run with 9 servers, which had gaps of up t
 
 **Fix.** [The heir permits the old holder to relay](../far-moves.md), so that no packet makes the detour. It needs level 2.
 
+A second cause, [a backlog at the last holder](../drains.md#stale-audio), was fixed later.
+
 **Test.** `TestAMoveToAFarSiteDelaysNoPacketByMoreThanOneCrossing`.

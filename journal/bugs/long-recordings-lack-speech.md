@@ -13,6 +13,7 @@
 **Wrong guesses.** A mixer's silence, silence presumed after comfort noise and a payload type that the track does not know could each hide 96 s. None of them occurred.
 
 **Reruns.** The copy that had shown the first cause passed with 444 recordings and four losses of a site. It had 50 calls in place of 70, and three times the share of ends that suppress silence.
+The unchanged scenario then passed in its one run, at e56eb651 on a quiet machine of 32 cores. Its 2,002 recordings lacked 524 ms at worst, and none was wrong.
 
 **What remains.** The judge expects a file of a call that was paused before its parties talked and then held to its end. There is rightly none. One of 587 recorded calls did that, in a copy with five times the holds and four times the pauses.
 

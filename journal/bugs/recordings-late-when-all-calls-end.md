@@ -9,6 +9,8 @@
 **Fix.** The leader reads its own chunks, and asks the others only for what it lacks. It then sends them the draft and the file's checksum, and each makes the file from its own chunks. Only one that gets another checksum is sent the file.
 Up to 64 short recordings are made at once, and the other members wait 20 ms longer for each draft in the line. The changes were not measured one by one.
 
+**Rerun.** In one run of the unchanged scenario at e56eb651, all 2,002 recordings had their files when the lab looked.
+
 **Option.** Sharing the drafts among the members would have divided the traffic by five, where this removes it.
 
 **What failed.** The assembly's time was first sent as a time, whose encoding rounds. Half of the files with no last mark then differed by a millisecond, and were sent whole.

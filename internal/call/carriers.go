@@ -92,7 +92,7 @@ func (d *dialler) followRedirection(s *step, l *leg.Leg, res *sipgo.Response) bo
 		}
 	}
 	for _, contact := range contacts {
-		add(routing.TrunksAt(s.Directory, contact.Address, b.Target.Name))
+		add(routing.TrunksAt(s.Directory, contact.Address, b.Target))
 	}
 	if len(trunks) == b.Next {
 		return false

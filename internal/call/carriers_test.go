@@ -111,13 +111,18 @@ func TestARedirectionIsFollowedOnlyToProvisionedTrunks(t *testing.T) {
 	for contacts, follows := range map[string]bool{
 		"<sip:+2521234567@elsewhere.test>, <sip:1@second.test>;q=0.1, <sip:+2521234567@THIRD.test:5060>;q=0.5": true,
 		"<sip:1@third>": true,
-		"<sip:1@first.test>, <sip:1@third.test:5070>, <sip:1@pbx.test>": false,
+		"<sip:1@first.test>, <sip:1@third.test:5070>, <sip:1@pbx.test>, <sip:1@theirs.test>": false,
 	} {
 		scripted(t, func(w *world) {
 			w.provision(func(f *directory.File) {
 				f.Trunks = append(f.Trunks, directory.Trunk{Name: "third", Host: "third.test"}, directory.Trunk{Name: "pbx", Host: "pbx.test", Serves: []string{"acme"}})
+				withNeighbour(f)
+				f.Trunks = append(f.Trunks, directory.Trunk{Name: "theirs", Host: "theirs.test"})
+				f.Routes = append(f.Routes, directory.Route{Prefix: "+", Tenant: f.Tenants[1].Name, Trunks: []string{"theirs", "second"}})
 			})
 			first, second, third := w.carrier("first"), w.carrier("second"), w.carrier("third")
+			w.carrier("theirs")
+			w.carrier("pbx")
 			first.OnCall = func(c *calltest.Call) { c.Refuse(302, "Contact: "+contacts+"\r\n") }
 			a := w.phone("100").Dial(outside)
 			if follows {

@@ -11,8 +11,9 @@ import (
 	"stayline/internal/sip"
 )
 
-// TrunksAt returns the carriers' trunks that a redirection's URI names by their host, domain or name, and that can dial the number.
-func TrunksAt(dir directory.Directory, uri sipgo.Uri, number string) (names []string) {
+// TrunksAt returns the carriers' trunks that a redirection's URI names by their host, domain or name, and that may and can dial
+// the target. Another tenant's account is never among them.
+func TrunksAt(dir directory.Directory, uri sipgo.Uri, to Target) (names []string) {
 	for _, trunk := range dir.Trunks() {
 		usual := "5060"
 		if sip.ParseTransport(trunk.Transport).Secure() {
@@ -23,7 +24,7 @@ func TrunksAt(dir directory.Directory, uri sipgo.Uri, number string) (names []st
 			port := strings.TrimPrefix(hostPort[len(host):], ":")
 			return host != "" && strings.EqualFold(host, uri.Host) && (uri.Port == 0 || strconv.Itoa(uri.Port) == cmp.Or(port, usual))
 		}
-		if (is(trunk.Host) || is(trunk.Domain) || is(trunk.Name)) && !trunk.IsFeatureServer() && !misreadBy(trunk, number) {
+		if (is(trunk.Host) || is(trunk.Domain) || is(trunk.Name)) && !trunk.IsFeatureServer() && !misreadBy(trunk, to.Name) && !dir.IsOthers(trunk.Name, to.Tenant) {
 			names = append(names, trunk.Name)
 		}
 	}

@@ -239,6 +239,8 @@ type Directory interface {
 	Trunk(name string) (Trunk, bool)
 	Trunks() []Trunk // In order of name.
 	Route(tenant, e164 string) (Route, bool)
+	// IsOthers reports whether a trunk is on routes of other tenants, and on none that this one can use.
+	IsOthers(trunk, tenant string) bool
 	// Emergency returns the tenant's own emergency number, else its country's, else the one for all tenants.
 	Emergency(tenant, dialled string) (Emergency, bool)
 	// Music returns a tenant's music, greeting or prompt as 8 kHz mono samples; nil if there is none.

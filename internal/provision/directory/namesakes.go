@@ -29,20 +29,22 @@ func (w without) name(tenant string) string {
 	return tenant
 }
 
-func (w without) Tenant(name string) (Tenant, bool)       { return w.dir.Tenant(w.name(name)) }
-func (w without) DeletedAt(tenant string) time.Time       { return w.dir.DeletedAt(w.name(tenant)) }
-func (w without) Phone(tenant, ext string) (Phone, bool)  { return w.dir.Phone(w.name(tenant), ext) }
-func (w without) Phones(tenant string) iter.Seq[Phone]    { return w.dir.Phones(w.name(tenant)) }
-func (w without) Group(tenant, ext string) (Group, bool)  { return w.dir.Group(w.name(tenant), ext) }
-func (w without) Menu(tenant, ext string) (Menu, bool)    { return w.dir.Menu(w.name(tenant), ext) }
-func (w without) Queue(tenant, ext string) (Queue, bool)  { return w.dir.Queue(w.name(tenant), ext) }
-func (w without) Queues(tenant string) []Queue            { return w.dir.Queues(w.name(tenant)) }
-func (w without) HasQueues(tenant string) bool            { return w.dir.HasQueues(w.name(tenant)) }
-func (w without) Room(tenant, ext string) (Room, bool)    { return w.dir.Room(w.name(tenant), ext) }
-func (w without) Parking(tenant string) (Parking, bool)   { return w.dir.Parking(w.name(tenant)) }
-func (w without) Named(tenant, ext string) (Ref, bool)    { return w.dir.Named(w.name(tenant), ext) }
-func (w without) Continues(tenant, keys string) bool      { return w.dir.Continues(w.name(tenant), keys) }
-func (w without) Callback(tenant, ext string) string      { return w.dir.Callback(w.name(tenant), ext) }
+func (w without) Tenant(name string) (Tenant, bool)      { return w.dir.Tenant(w.name(name)) }
+func (w without) DeletedAt(tenant string) time.Time      { return w.dir.DeletedAt(w.name(tenant)) }
+func (w without) Phone(tenant, ext string) (Phone, bool) { return w.dir.Phone(w.name(tenant), ext) }
+func (w without) Phones(tenant string) iter.Seq[Phone]   { return w.dir.Phones(w.name(tenant)) }
+func (w without) Group(tenant, ext string) (Group, bool) { return w.dir.Group(w.name(tenant), ext) }
+func (w without) Menu(tenant, ext string) (Menu, bool)   { return w.dir.Menu(w.name(tenant), ext) }
+func (w without) Queue(tenant, ext string) (Queue, bool) { return w.dir.Queue(w.name(tenant), ext) }
+func (w without) Queues(tenant string) []Queue           { return w.dir.Queues(w.name(tenant)) }
+func (w without) HasQueues(tenant string) bool           { return w.dir.HasQueues(w.name(tenant)) }
+func (w without) Room(tenant, ext string) (Room, bool)   { return w.dir.Room(w.name(tenant), ext) }
+func (w without) Parking(tenant string) (Parking, bool)  { return w.dir.Parking(w.name(tenant)) }
+func (w without) Named(tenant, ext string) (Ref, bool)   { return w.dir.Named(w.name(tenant), ext) }
+func (w without) Continues(tenant, keys string) bool     { return w.dir.Continues(w.name(tenant), keys) }
+func (w without) Callback(tenant, ext string) string     { return w.dir.Callback(w.name(tenant), ext) }
+func (w without) IsOthers(trunk, tenant string) bool     { return w.dir.IsOthers(trunk, w.name(tenant)) }
+
 func (w without) Route(tenant, e164 string) (Route, bool) { return w.dir.Route(w.name(tenant), e164) }
 
 func (w without) Deletions(ref Ref) uint64 {

@@ -23,6 +23,8 @@ type Snapshot struct {
 	tenants sync.Map
 	// phones has the last phone that was asked for in each slot. A call asks for each of its two several times.
 	phones [1 << 10]atomic.Pointer[askedPhone]
+
+	ownRoutes, generalRoutes trunkUsers
 }
 
 type askedPhone struct {

@@ -59,6 +59,8 @@ export function pairs(placeholder, parse = (typed) => typed) {
       const input = make("textarea", { placeholder, value: lines(value).join("\n"), rows: 3 });
       input.oninput = () => {
         const typed = input.value.split("\n").filter((line) => line.trim()).map((line) => line.split(":"));
+        const names = new Set(typed.map(([name]) => name.trim()));
+        input.setCustomValidity(names.size < typed.length ? "A name is on two lines. Put its values on one." : "");
         set(typed.length ? Object.fromEntries(typed.map(([name, ...rest]) => [name.trim(), parse(rest.join(":").trim())])) : undefined);
       };
       return input;

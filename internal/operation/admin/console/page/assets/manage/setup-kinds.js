@@ -202,7 +202,7 @@ const routes = {
       { path: "prefix", label: "Prefix", type: text(), required: true, fixed: true, help: "A plus alone matches every number, and +44 those of one country. Without a plus it matches short numbers." },
       { path: "tenant", label: "Only for the tenant", type: tenant("All tenants"), fixed: true },
       trunksInOrder,
-      { path: "weights", label: "Shares of the calls", type: pairs("north: 3", Number), help: "One trunk to a line. A trunk without a share is a spare." },
+      { path: "weights", label: "Shares of the calls", type: pairs("north: 3", (typed) => (/^\d+$/.test(typed) ? Number(typed) : typed)), help: "One trunk to a line. A trunk without a share is a spare." },
     ],
   }],
 };

@@ -12,6 +12,7 @@ Comparing the names of all tests before and after found what no author's notes h
 | 6d418bda dropped `newer.yaml` from the test of `upgrade finish`. | The only check on real nodes that a new level's setting is refused before the finish and accepted after it | It is back, with `max_calls: 0`. |
 | 9ccec755 let test/repro/run pass a script that shows an open bug. | It also passed such a script's control, which must say `ok`. | A control fails again. |
 | 6d418bda deleted the tests that shut out builds of levels 0 and 1. | Such a build can still return after a whole cluster was stopped and upgraded. | Only b9838188 is tested for that. |
+| 417b7df0 let the history's new rule on old epochs pass every request, since an heir repeats the INVITE of a ringing call. | An old epoch's BYE or re-INVITE to an end that was left alone | Only that INVITE passes. |
 
 ## Changes that are as strict
 
@@ -27,6 +28,12 @@ Comparing the names of all tests before and after found what no author's notes h
 | The scripts' kit cancels pending timers. | `bills-hang-up-in-takeover-trusts-echoes` no longer reaches its crash, since the vanished party is found first. The simulation's test has the crash. |
 | Backups in tests have `--unencrypted`, limits have new types, and clashing extensions come from a restore. | The assertions are the same. |
 | A source from another address and port is latched, more dialogs get pulses, and a warning became a refusal. | Each asserts the behaviour that was asked for, as exactly as before. |
+| The lab's judge of recordings counts what an end sent before its answer. | It had taken early media for speech that the file lacked. A new doctored run that lacks 1.1 s after early media still fails. |
+| A supervisor's mark must be louder in a recording. | A real mark has the full level, and only the rest of a cut stamp falls between the two limits. |
+| `TestReleasedAnchorsStop` waits 1 s for the last holder, where it waited 0.25 s. | The behaviour changed, and 1 s is P3's limit. |
+| A callee's refusal on a spare trunk ends the call only after 20 s. | The earlier test had asserted the first regression below. |
+| An open bug's test may stay while the README lists it among the limits. | The test is still expected to fail. |
+| The flood of `stress-flood-loss` lasts 12 s, where it lasted 6 s. | It covers the same fault, and the scenario's limits are the same. |
 
 ## The proofs
 
@@ -40,8 +47,35 @@ Comparing the names of all tests before and after found what no author's notes h
 | A hang-up without a witness | **Holds.** Two hang-ups whose last copies both fall in the outage leave the same evidence, which is none. |
 | [A force's estimate](bugs/store-force-strands-live-calls.md) | **Holds.** No wait is long enough for a disk that may never return. |
 | [A transfer in a long outage](bugs/late-transfer-of-a-lenient-phone.md) | **Holds.** Some message is the last, and its loss cannot be told from that of its answer. |
+| [A reset of a phone that is out of reach](bugs/crash-resets-phone-out-of-reach.md) | **Holds** under P3. Bytes that may be on their way are delivered, reset or waited for, and the wait has no bound. |
 | A machine that is paused with its clock | **Holds** for ends without keys. The pause can fall between any check and the send. |
 | [Fixed addresses and NAT](reach-of-phones.md) | **Holds.** Only the phone can open a second way. |
 | Clear text by default | **A choice, not a proof.** A server cannot make a phone encrypt, but `require_encryption` could be the default. It would refuse most carriers, and every phone until it trusts a certificate. |
 | [The two known errors of bills](bugs/known-errors-of-bills.md) | **Holds** for a party that sends no RTCP while muted, and for a callee whose audio does not begin with its answer. Other ends leave evidence. A doubt could cover both, at the price that the page names. |
 | [Silent legs past `max_probed_calls`](bugs/silent-carrier-legs-past-eight-billed-short.md), and [a last silence after comfort noise](bugs/recording-hides-its-last-gap.md) | **Hold.** Such a party sends the same in both cases. |
+
+## Trying the fixes
+
+Three bugs were new, and each came from a change that did something more on a guess. Each script passes its control.
+
+| Script | What it showed |
+|---|---|
+| [field-spares-refusal-cancels-slow-call](../test/repro/field-spares-refusal-cancels-slow-call) | A spare's 486, 480 or 404 cancelled a first trunk that needed 13 s. b9838188 connected those calls. |
+| [trunks-muted-carrier-loses-audio-in-move](../test/repro/trunks-muted-carrier-loses-audio-in-move) | A carrier that was mute for 6 s was moved and never heard again, with no fault at all. b9838188 kept it. |
+| [trunks-redirect-uses-other-tenants-account](../test/repro/trunks-redirect-uses-other-tenants-account) | A 302 sent one tenant's call out on another's own trunk. |
+
+In Chromium, a route's shares typed as `75%` were reported as saved, and deleted.
+
+These inputs found nothing:
+
+- Ten calls from a pool of NAT addresses or behind a NAT, through a crash, with holds, mutes, new addresses and recording.
+- Twelve kinds of emergency call, each on hung disks, on full disks and on a sole node. All connected within 2.2 s and had one record.
+- Seven answers of a held carrier to a probe for an unknown dialog, and twelve national numbers.
+- Five kinds of level 4 setting and a scoped token before the finish, a roll-back, and backups of three kinds.
+- Every path of the API with the scopes `metrics`, `wallboard` and `listen`.
+
+These are small, and were left:
+
+- While the members' disks are full, the front desk is told of an emergency call only once they have room.
+- An empty cluster refuses an export that has a stored clash of an extension with an emergency number. A backup restores it.
+- A carrier that is mute for 40 s and ignores the re-INVITE of a needless move is cleared, though it answers OPTIONS.

@@ -115,6 +115,9 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		// It has the dialog and hears us where the copies of our 200 go. Were it still waiting, it would have acknowledged one.
 		s.Life.Acknowledged(s.Arrived)
 	}
+	if res.StatusCode == sipgo.StatusCallTransactionDoesNotExists && s.Unconfirmed() {
+		s.Life.Denied(s.Arrived)
+	}
 	s.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
 	switch status := res.StatusCode; {
 	case status == sipgo.StatusCallTransactionDoesNotExists && !out.BeforeAck:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip/txn"
 )
 
@@ -101,6 +102,13 @@ func (b *bye) first() *Arrival {
 // denied reports whether a 481 overtook the BYE of an end that was in touch, whose first copy was therefore lost.
 func (e *Evidence) denied(a *Arrival) bool {
 	return txn.Due(e.bye.disownedAt, a.At) && e.Touch() == InTouch && !e.Rerouted
+}
+
+// Denied takes a 481 from a caller whose ACK never came. It may only lack our 200, unless it had shown that before it was asked.
+func (w *Watch) Denied(came wiretime.Time) {
+	if w.Confirmed() && !w.Answer.EarlyMedia && w.probes.last.at.After(w.Answer.Shown) {
+		lower(&w.bye.disownedAt, came.Earliest())
+	}
 }
 
 // datesBye is dates for a BYE. One that comes well after a 481 is no first copy, whatever else is known.

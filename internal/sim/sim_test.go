@@ -126,6 +126,7 @@ func TestRunsRepeatExactly(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
 		"a drained holder stopped with the 200 that it kept for a lost owner":        {61052318},
+		"a probe trailed the stray BYE for a leg that had changed calls":             {8130003424},
 		"an offer met a stale claim, at its heir and at its last owner":              {70010071},
 		"an outage after a callee's late 200 hid the fault before it":                {70187182},
 		"a move lost a copy of a callee's 200 while its owner was deaf":              {62022758},

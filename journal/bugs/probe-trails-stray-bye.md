@@ -13,3 +13,5 @@
 **Cost.** A call that ends with a request unanswered is removed one round trip between servers later, or 1 s later if the holder does not answer. Other calls pay nothing.
 
 **What failed.** The first try had the BYE wait only behind requests that the owner still had.
+
+**A leg that has changed calls.** Seed 8130003424 showed the same for a transfer's target. Its tag names a call that is over, and only the leg itself leads a server from there to its present call. So when it hung up with a probe on the way, its holder answered a late 200 by itself. Such a leg now stays for 1 s, which is as long as the owner waits for a holder.

@@ -234,6 +234,10 @@ func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
 }
 
 func (s Inbox) hungUp(e Received) {
+	// Once a leg that came from another call is gone, any server may answer its stray 200 with a BYE, which no request must follow.
+	if s.Queue.inFlight() && !s.Place.JoinedAt.IsZero() {
+		s.trailsUntil = s.Now.Add(2 * txn.T1)
+	}
 	switch {
 	case s.Out.replacing():
 		return // The end clears the old dialog as it accepts the new. If it has hung up, it refuses that.

@@ -89,6 +89,7 @@ type Leg struct {
 	leastStep   uint32          // The least by which the end's CSeq has risen.
 	probeAt     time.Time       // When the end is next asked whether it is there.
 	spokeAt     time.Time       // When its last message came.
+	trailsUntil time.Time       // Until when a request that it has given up may still be on its way to a holder.
 	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.
@@ -209,7 +210,7 @@ func (l *Leg) Unconfirmed() bool { return l.In.first() && l.State == Up }
 // Cleared reports whether nothing is left to do for the leg.
 func (l *Leg) Cleared() bool {
 	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && !l.Life.Leaving() &&
-		l.Replies.Owed.deadline().IsZero()
+		l.Replies.Owed.deadline().IsZero() && l.trailsUntil.IsZero()
 }
 
 // Saved notes that the leg has been stored, and that its messages waited for that.
@@ -221,7 +222,7 @@ func (l *Leg) Saved() {
 // Deadline is when the leg next needs a step; zero for never.
 func (l *Leg) Deadline() time.Time {
 	return txn.Earliest(l.Reinvite.NotBefore, l.Timer.Due, l.Audio.deadline(), l.Path.Deadline(), l.probeAt, l.ringCheckAt(), l.Life.Deadline(),
-		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline(), l.Replies.Owed.deadline(), l.update.until)
+		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline(), l.Replies.Owed.deadline(), l.update.until, l.trailsUntil)
 }
 
 func (l *Leg) datagrams() bool { return l.Path.Flow.Transport == sip.UDP }

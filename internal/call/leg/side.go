@@ -9,6 +9,7 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/session"
+	"stayline/internal/sip/txn"
 )
 
 // Side is a leg during one step of its call. The call tells it the event, if that concerns it, and then has it settle,
@@ -23,6 +24,7 @@ func (s Side) Tick() {
 	if r := s.Recovery(); r.stranded() {
 		r.Repair(false)
 	}
+	txn.Expired(&s.trailsUntil, s.Now)
 	s.In.tick(s)
 	s.Out.tick(s)
 	s.Queue.tick(s)

@@ -13,7 +13,7 @@
 | The step's clock has the same type as a time on the wire. | Seven stories | [Fixed](bugs/steps-clock-in-records.md). |
 | A placed call whose first save spans an outage never rings. | Only read | Such a call now has [a deadline](bugs/centre-order-in-outage-gives-empty-record.md), and is refused as `overloaded`. |
 | A party that first mutes in a fault has no doubt. | No stop before an outage's end counted as a witness, on 200 silent seeds | Not taken. Four more bills had a doubt, and seed 167 failed for a needless one. |
-| A vanished end that accepts OPTIONS and BYE for any dialog is billed until our BYE. | Every silent end's stack was tested, and such a stack's 200 to BYE proved nothing, on the same seeds | Not taken. Seed 115 failed, and I did not trace it. |
+| A vanished end that accepts OPTIONS and BYE for any dialog is billed until our BYE. | Every silent end's stack was tested, and such a stack's 200 to BYE proved nothing, on the same seeds | Not taken. Seed 115 failed, and I did not trace it. It was [fixed later](echoes.md). |
 | Packet counts leave out a leg's last 5 s. | Each record waited for a last report, on the same seeds | They passed. It is not taken, since I neither checked the counts nor measured the wait. |
 | The audit's seed 503 found a doubt of 36 s on a right bill. | Its history was read. | The carrier's BYE went to a dead server for all of its 32 s. That is [the hold that nobody heard](bugs/wrong-bills-in-rare-seeds.md#a-hold-that-nobody-heard), which the manual states and the audit's judge does not know. Both are unchanged. |
 
@@ -34,13 +34,23 @@ The lab ran on four cores, so each scenario was scaled down. A pass at that size
 | An address that goes home between sites gives a needless doubt. | `sites-quarter`, seed 152886, with 4 servers and 1,938 short calls | No bill was wrong. One call had a gap of 400 ms in the drain. |
 | Five older seeds stopped failing without a traced cause. | Each one's plan, with 100 streams of random numbers | All five seeds pass, and four plans pass in every stream. That of silent 18046692 fails in 6 of 400, by up to 1.3 s within the doubt. In the four that I read, [a pulse was lost just before the fault](bugs/wrong-bills-in-rare-seeds.md#the-seeds-that-are-open-now). |
 
+## The untraced bills, run again
+
+These ran after [the rule for echoes](echoes.md) and the [two seeds' fixes](bugs/two-seeds-misbill-without-doubt.md). A pass does not show that an earlier sighting had one of those causes.
+
+| The sighting | What was run | Result |
+|---|---|---|
+| Slow disks | `slow-disks`, seeds 1 and 2, on four cores | No wrong bill; the worst errors were 748 and 954 ms. Seed 2 failed for one carrier without a re-INVITE 13 s after the loss, which was seen before and is not traced. |
+| Cut uplinks | `sites-uplink`, seed 1 | It passed; the worst error was 652 ms. |
+| Two sites | `sites-quarter` on 32 cores, seeds 483119 and 772011 | The first had no wrong bill. The second had one right bill with a needless doubt of 2.009 s, 14 s after a server came back. That is what a BYE gets that may be a third copy, but its logs were not kept. With seed 1 the host withheld 431 s, and 47 bills failed beside 48 lost calls. |
+| A rack's loss, and 1,800 calls a second | Not run | |
+
 ## Not attempted
 
 These were at most read.
 
 | The fault | Note |
 |---|---|
-| After a long outage a refused call may be written after an export's `complete:`. | The oldest heartbeat of the unfenced servers could bound that time. |
 | `silent_ms` is wrong for an address that lapses, and was once 1 s for two calls that had just been answered. | |
 | Bills were short for legs whose BYE came late. | |
 | Records were unexpected at 1,800 calls a second. | |

@@ -112,3 +112,14 @@ func TestAMutedCarrierIsHeardAtEitherAnchorOfItsTrial(t *testing.T) {
 		s.hangUp(alice, carrier)
 	})
 }
+
+func TestAMutedCarrierThatIgnoresItsTrialStaysInTheCall(t *testing.T) {
+	tell(t, func(s *stage) {
+		alice, carrier := s.call(s.alice, outside, s.carrier)
+		s.pause(3 * time.Second)
+		carrier.muted, carrier.mutedAt, s.world.street.dropped = true, s.world.now, "INVITE"
+		s.talkFor(time.Minute, 0, alice, carrier)
+		carrier.muted, s.world.street.dropped = false, ""
+		s.hangUp(alice, carrier)
+	})
+}

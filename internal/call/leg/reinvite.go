@@ -215,7 +215,14 @@ func (s offers) checkCodecs() {
 	}
 }
 
-func (s offers) timedOut() { s.missed(s.Presence().unanswered()) }
+// timedOut ends no call for a Trial, which is only a guess. The next probe shows whether the end is there.
+func (s offers) timedOut() {
+	if s.Audio.Trial != NoTrial && s.Audio.Onward.IsValid() && s.Life.Touch() == liveness.InTouch && !s.outdated() {
+		s.refused()
+		return
+	}
+	s.missed(s.Presence().unanswered())
+}
 
 // missed follows a re-INVITE that did not find the end.
 func (s offers) missed(stays bool) {

@@ -19,10 +19,25 @@ We added log lines at each step, save, order and phase of a move, and read the s
 | The ACK waited behind the save of an anchor's first report. | That save runs beside the call, and the ACK goes ahead of reports. | ACKs that waited so: 87 of 460 to 8 of 452 |
 | A call was handed over just before its ACK, which cost 800 ms. The wait had been counted from when the drain first asked for the call. | It counts from the 200. | Shown only in the simulation |
 | The last holder stopped 250 ms after the move, whether or not the heir had its orders. | It goes on for all of the second that P3 allows. | Shown only in a stepped test, with orders 700 ms late |
-| With three sites and a network that takes 100 ms, the heir sent a 200 at once. Its ACK went to the last holder and was lost: 645 ms. | The heir sends nothing until `move_time` is over. | Not shown by itself: the run after it was void. |
+| With three sites and a network that takes 100 ms, the heir sent a 200 at once. Its ACK went to the last holder and was lost: 645 ms. | The heir sends nothing until `move_time` is over. | Not shown by itself. With the next change too, and on a calmer host, the same seed had 91 ms. |
 | A datagram that came between the release and the network's move was lost, and cost 500 ms. | The last holder reads on for 400 ms. | Not shown by itself |
 
-With all but the last two changes, on 8 cores with 300 calls, the worst first audio in the drain was 143 ms, and one new call of 155 took over 1 s to ring.
+## Results
+
+Each is one run. The copies are cut to 8 cores, and have shorter calls and more late offers than their scenarios.
+
+| Run | Worst gap in a drain, ms | Verdict |
+|---|---|---|
+| Two sites, 900 calls, all with late offers, on a quiet machine, without the last two changes | 88, and 61 in an established call. It had been 592 on ten shared cores. | Pass |
+| A copy of `far-sites`: 6 servers, 300 calls | 91, and 61 in an established call. Two new calls of 191 took 1.1 and 1.2 s to ring. | Pass |
+| A copy of `rolling-restart`: three drains, 900 calls, without the last two changes | 104 | Pass |
+| A copy of `harborline-browsers`: three drains, 450 calls | 42 | Pass |
+| `sites-quarter`, seed 772011, without the last two changes | **996**, with a median of 159, and in established calls too | **Fail** |
+
+In `sites-quarter` five servers released 20 addresses in 3.5 s, and the lab itself ran 438 ms late. Nearly every call had a gap then, so we take the cause for a lack of processor time while the heirs adopt some 20,000 connections. It was not traced.
+That run had no stale packet in its drain, but four at other times, which were not traced either.
+
+## Two choices
 
 The 200 that waits for the heir is a trade. The caller hears ringing for as long as the move takes, instead of silence for longer. The callee waits either way.
 
@@ -64,3 +79,5 @@ The next steps would be an heir that is a backup beforehand, with links to its o
 
 An heir does not yet open anchors from a copy. It has each owner's order, and the last holder covers the wait.
 The simulation's relay has no overlap, so the last holder's part is checked by the relay's stepped tests and by `model/moves.pml`.
+
+In the copy of `harborline-browsers`, one browser had not ended its first handshake when its call ended, 2 s after the answer. Neither its address nor its owner was moving. That was seen once and not traced.

@@ -8,6 +8,8 @@ This bug is open. `sites-quarter` failed in three runs on a calm host, in which 
 | No stale audio | 2, 3 and 13 packets, each 70 to 212 ms old | Not proven. They came during a move, just after the machine had stalled. |
 | No needless doubt | One bill in each run | In the traced run, an address that went home held a 200 for 1.2 s. The bill was within its doubt. |
 
+[The drain's first audio has since been mended](../drains.md). A later run still had a gap of 996 ms, while 20 addresses moved at once on a machine that was short of processor time.
+
 [The bottlenecks](../new-calls-between-sites.md#at-a-quarter-of-the-targets-size) have their own entry.
 
     test/open/scenario sites-quarter --seed 152886

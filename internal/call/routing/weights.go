@@ -21,7 +21,7 @@ func (t *Target) Share(random *rand.Rand) {
 		for lot := random.IntN(total); lot >= t.weights[left[i]]; i++ {
 			lot -= t.weights[left[i]]
 		}
-		drawn, total = slices.Concat(drawn, left), total-t.weights[left[i]]
+		drawn, total = append(drawn, left[i]), total-t.weights[left[i]]
 		left = slices.Delete(left, i, i+1)
 	}
 	t.Trunks = slices.Concat(drawn, left)

@@ -50,7 +50,7 @@ Wardens are then late, more servers are reported, and each report costs all the 
 | 15% | The kernel hands out fresh pages, which is dear on this virtual machine. | The two above allocate much. |
 | 19% and 16% | Audio with its probes; wardens and grantors | |
 
-Neither change was built. I did not trace why real-time wardens lost their leases, or why the rules for common stalls did not hold the fences back.
+Both changes were [built later](routes-and-plans.md). I did not trace why real-time wardens lost their leases, or why the rules for common stalls did not hold the fences back.
 
 ## Wrong guesses
 

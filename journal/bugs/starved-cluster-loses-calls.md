@@ -2,6 +2,9 @@
 
 This bug is open. When all servers are slow together, the answer should be longer leases and 503s, and never a lost call.
 
+With the phones on cores of their own, [six causes were found and mended](../starved-clusters.md). Four servers with 600 calls now lose none with 0.8 times the processor time that those calls need, and 0 to 6 with 0.6 or 0.7 times.
+That is `test/repro/gray-starved-cluster-loses-calls`. The bug stays open until `hundred-servers` keeps its limits too. The runs below are from before those changes.
+
 | Run | The lab's own lateness | Saved calls lost | Wrong bills |
 |---|---|---|---|
 | `hundred-servers` on 32 cores | 10 s | 0 | 0 |

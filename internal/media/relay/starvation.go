@@ -55,6 +55,7 @@ type lateness struct {
 	overslept   time.Duration // On average.
 	cores       float64       // Used by the whole process.
 	loaded      bool
+	missed      bool // Some packets were read too late to be relayed.
 	failedTrial bool
 }
 
@@ -80,10 +81,10 @@ func (s *starvation) judge(l lateness) {
 	if count(&s.goodSpans, !bad) >= fedSpans {
 		s.starved.Store(false)
 	}
-	if count(&s.swampedSpans, l.loaded && over >= 1) >= starvedSpans {
+	if count(&s.swampedSpans, l.loaded && l.missed && over >= 1) >= starvedSpans {
 		s.swamped.Store(true)
 	}
-	if count(&s.easedSpans, !l.loaded || over < 0.5) >= fedSpans {
+	if count(&s.easedSpans, !l.loaded || !l.missed || over < 0.5) >= fedSpans {
 		s.swamped.Store(false)
 	}
 }
@@ -97,7 +98,7 @@ func (r *Relay) watchCores(ctx context.Context) {
 		}
 		took := r.now() - began
 		measured := lateness{
-			loaded:    r.loaded(),
+			loaded: r.loaded(), missed: time.Duration(r.hunger.missedAt.Load()) > began,
 			behind:    float64(r.hunger.behind.Swap(0)) / float64(took) / float64(len(r.crew.lanes)),
 			overslept: took/max(1, naps) - napTime, cores: float64(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-used) / float64(took),
 		}

@@ -9,14 +9,16 @@ import (
 )
 
 func TestOnlyAServerWithCallsIsSwampedAndOnlyByLastingLateness(t *testing.T) {
-	idleAndStalled, calm := lateness{behind: 1, overslept: time.Second}, lateness{overslept: time.Millisecond, loaded: true}
-	late, easing := lateness{behind: 0.5, loaded: true}, lateness{behind: 0.15, loaded: true}
+	idleAndStalled, calm := lateness{behind: 1, overslept: time.Second, missed: true}, lateness{overslept: time.Millisecond, loaded: true}
+	late, easing := lateness{behind: 0.5, loaded: true, missed: true}, lateness{behind: 0.15, loaded: true, missed: true}
+	busy := lateness{behind: 0.5, overslept: time.Second, loaded: true}
 	for name, test := range map[string]struct {
 		spans   []lateness
 		swamped bool
 	}{
 		"a host that stalls an idle server": {[]lateness{idleAndStalled, idleAndStalled, idleAndStalled, idleAndStalled}, false},
 		"stalls now and then":               {[]lateness{late, late, calm, late, late}, false},
+		"late, with no audio lost":          {[]lateness{busy, busy, busy, busy}, false},
 		"lasting lateness":                  {[]lateness{late, late, late}, true},
 		"eased a little by refusals":        {[]lateness{late, late, late, easing, easing, calm}, true},
 		"over":                              {[]lateness{late, late, late, calm, calm}, false},

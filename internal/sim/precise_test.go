@@ -6,6 +6,7 @@ func TestSeedsThatHadAWrongBillWithoutDoubt(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{"a server froze again before it had read what came in a blackout": {6613773359}})
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"an old copy of a callee's 200 passed for the answer to a repeated INVITE": {6613771671},
+		"such a copy passed for a sign that the BYE behind it was fresh":           {8140003037},
 		"the network doubled the last copy of a BYE, whose caller had given 481":   {8130005750},
 	})
 }

@@ -9,4 +9,6 @@
 
 36,000 further seeds from 8130000000 had one more. In harsh 8130005750 a caller's ACK was lost, and it hung up in an outage. The network doubled the last copy of its BYE after 0.5 s, so that passed for the first, and the bill was 32 s too long. A 481 before that would have refuted it, but none counted from a caller without an ACK. It now does if the caller's audio has shown that it had our 200.
 
+36,000 from 8140000000 showed that the second fix was not whole. In harsh 8140003037 such an old copy still showed the connection to be flowing, and so dated the BYE behind it 8 s late. It no longer does.
+
 **Test.** `TestSeedsThatHadAWrongBillWithoutDoubt`.

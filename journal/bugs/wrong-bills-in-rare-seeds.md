@@ -172,3 +172,12 @@ About 13,000 further seeds of all kinds had five failures. One was [a bill with 
 Taking more than 0.35 s off would bill an end that hung up in the fault over a second short. So a pulse is now repeated, and that saved, after three of its end's round trips, and at least 0.15 s. The end has a second in all to answer, as before. 2,500 silent seeds from 8120000000 then passed, and so does 52000372. The cost is a second datagram and two saves for an answer that is that late.
 
 **Test.** `TestAnEndWhoseLastAnswerIsLostJustBeforeAFaultIsNotBilledForLong`, of whose 20 timings 4 failed before.
+
+### Two of 36,000 seeds from 8140000000
+
+Both are open, and neither is traced.
+
+| Seed | What happened |
+|---|---|
+| 8140015328 | A server crashed just before a hang-up, and another 0.8 s after it. The call is billed 0.9 s long, with a doubt of 1.7 s that the judge finds needless. |
+| 8140029451 | A callee answered as the store lost its majority, and a crash followed. The call is 1.3 s shorter than could be known, and its doubt covers that. |

@@ -90,6 +90,7 @@ func (e *Evidence) answerShown() time.Time {
 func (w *Watch) CalleeAnswered(now time.Time) {
 	w.Answer, w.Seen = Answer{Given: now, Shown: now, undated: true}, now
 	w.probes.last.light, w.probes.previous.light, w.probes.unanswered = true, true, Request{}
+	w.probes.last.closed = true
 }
 
 // AnswerArrived takes the arrival of any copy of a callee's 200. The first may have waited through a fault, or at

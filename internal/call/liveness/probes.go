@@ -55,6 +55,7 @@ type question struct {
 	light    bool   // No response to it is proof.
 	by       Method // Of a light one.
 	answered bool
+	closed   bool // It is a first INVITE that has had its 200.
 	replied  bool // It has had a response of any kind.
 }
 
@@ -238,7 +239,7 @@ func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
 // Replied takes any response, and whether it says that the end is gone.
 func (w *Watch) Replied(seq uint32, gone bool) {
 	w.pulse.replies, w.pulse.pending = w.pulse.replies || seq == w.pulse.seq, wiretime.Time{}
-	if w.probes.last.seq == seq && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
+	if w.probes.last.seq == seq && !w.probes.last.closed && !gone && !w.found(saidBye) { // One that follows its BYE says nothing of that.
 		raise(&w.tried, w.probes.last.at)
 	}
 }

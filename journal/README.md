@@ -27,6 +27,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [ownership-records](ownership-records.md): What a survivor reads, and how survivors divide the calls.
 - [collector-in-a-takeover](collector-in-a-takeover.md): The garbage collector's part in the worst silence.
 - [boot-storm](boot-storm.md): A takeover while all phones boot.
+- [drains](drains.md): Drains that make before they break.
 - [outages](outages.md): Calls through an outage that outlasts a SIP transaction.
 - [panics](panics.md): Keeping one call's panic from crashing each server in turn.
 
@@ -166,6 +167,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [separate-machines](separate-machines.md): What runs on separate machines showed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What a release of fixes cost in speed.
 - [cost-of-level-1](cost-of-level-1.md): What the changes of level 1 cost.
+- [starved-clusters](starved-clusters.md): What a cluster does with less processor time than its calls need.
 - [routes-and-plans](routes-and-plans.md): Routes and plans that are kept, and not rebuilt.
 - [cost-of-level-3](cost-of-level-3.md): What the fixes of level 3 cost.
 

@@ -13,6 +13,7 @@ Comparing the names of all tests before and after found what no author's notes h
 | 9ccec755 let test/repro/run pass a script that shows an open bug. | It also passed such a script's control, which must say `ok`. | A control fails again. |
 | 6d418bda deleted the tests that shut out builds of levels 0 and 1. | Such a build can still return after a whole cluster was stopped and upgraded. | Only b9838188 is tested for that. |
 | 417b7df0 let the history's new rule on old epochs pass every request, since an heir repeats the INVITE of a ringing call. | An old epoch's BYE or re-INVITE to an end that was left alone | Only that INVITE passes. |
+| e8095d1e gave `gray-starved-cluster-loses-calls` 1.4 cores in place of 0.8, and its own check of bills. | That check looks at a call's length and its doubt, and not at its legs. | The script is new, and now marks a measured threshold. The bug stays open. |
 
 ## Changes that are as strict
 
@@ -34,6 +35,8 @@ Comparing the names of all tests before and after found what no author's notes h
 | A callee's refusal on a spare trunk ends the call only after 20 s. | The earlier test had asserted the first regression below. |
 | An open bug's test may stay while the README lists it among the limits. | The test is still expected to fail. |
 | The flood of `stress-flood-loss` lasts 12 s, where it lasted 6 s. | It covers the same fault, and the scenario's limits are the same. |
+| `lease.MaxSlack` is 3 s, and the simulation's test of it follows. | A starved server is kept for less time and must be replaced sooner, as was asked. |
+| `calls-withheld-number-shown` and the history's check of the webhook allow for `hidden_from`. | The manual gives that field to the operator alone, and both now check that others lack it. The second is this reader's own change, as is the rule on a ringing call's INVITE above. Nobody else has read those two. |
 
 ## The proofs
 
@@ -56,7 +59,7 @@ Comparing the names of all tests before and after found what no author's notes h
 
 ## Trying the fixes
 
-Three bugs were new, and each came from a change that did something more on a guess. Each script passes its control.
+Three bugs were new, and are fixed. Two came from fixes that act on a guess. Each script passes its control.
 
 | Script | What it showed |
 |---|---|
@@ -64,7 +67,7 @@ Three bugs were new, and each came from a change that did something more on a gu
 | [trunks-muted-carrier-loses-audio-in-move](../test/repro/trunks-muted-carrier-loses-audio-in-move) | A carrier that was mute for 6 s was moved and never heard again, with no fault at all. b9838188 kept it. |
 | [trunks-redirect-uses-other-tenants-account](../test/repro/trunks-redirect-uses-other-tenants-account) | A 302 sent one tenant's call out on another's own trunk. |
 
-In Chromium, a route's shares typed as `75%` were reported as saved, and deleted.
+In Chromium, a route's shares typed as `75%` were reported as saved, and deleted. That is fixed too.
 
 These inputs found nothing:
 
@@ -78,4 +81,26 @@ These are small, and were left:
 
 - While the members' disks are full, the front desk is told of an emergency call only once they have room.
 - An empty cluster refuses an export that has a stored clash of an extension with an emergency number. A backup restores it.
-- A carrier that is mute for 40 s and ignores the re-INVITE of a needless move is cleared, though it answers OPTIONS.
+- A disabled trunk carries an emergency call, but gives the service's call-back 503.
+
+## The outside check
+
+The promises are P1 to P13, and [the audit's rules](../audit/README.md#rules) cover each. The history's checker adds old epochs' replies. Neither has a rule for tokens' scopes, a tenant's emergency numbers, a cut from one carrier or a store that takes no writes, so those were tried as above.
+Every run had phones on TLS. These are all of them, one each:
+
+| Build | Run | Result |
+|---|---|---|
+| 7e943e65 | Audit, seed 560401, 13 faults, 1,311 calls, on three cores shared with builds | Failed. Two calls were billed 0.25 s long, one had a needless doubt after a long outage, and two had gaps of up to 288 ms in a surge. |
+| 00ba53d4 | History, 8 faults, 574 calls | Clean, once the checker allowed a ringing call's repeated INVITE. |
+| 00ba53d4 | Audit, two sites, seed 560402, 5 faults, 952 calls, on those shared cores | Failed, with 90 lapses of a lease. A site was not back at work 200 s after a cut. Ends got needless re-INVITEs, lamps and queues lagged, and one bill was 1.4 s short with no doubt. No call was lost. It was not traced. |
+| 5ac73376 | History, a roll from b9838188 and back with kills, 452 calls | No call was lost. Five stray BYEs reused a CSeq, as b9838188's do, and one packet's header changed after a hold. |
+| 3709cf34 | Audit, seed 560403, 13 faults, 750 calls | Every promise was kept. |
+| 3709cf34 | History, a hook of 1 s, drains, a kill and an outage of 31 s, 444 calls | No call was lost. A transferor's leg was 1.1 s off at the kill, three `silent_ms` were too long, two streams stepped back by up to two packets, and one had changed headers. After the outage a phone behind NAT was not cleared, and two digits got 500. |
+| ddd866a6 | History, 6 faults, 651 calls | Clean, but for a first INVITE whose repeat crossed its 200 and was counted as a re-INVITE. |
+| ddd866a6 | Audit, two sites, seed 560402, 30 faults, 1,377 calls, on six cores | Failed, as below. Owners, records, bills and recordings were right, and the worst silence was 2.0 s, or 119 ms in a drain. |
+
+In the last run two calls had gaps of 210 and 219 ms in a surge of 5,000 calls a second, where the limit is 200 ms. And one caller got BYE in place of a mailbox's tone.
+
+That tone was due in a second in which the cluster refused new messages. The store's leader had been cut off for 7.6 s. As it returned it logged that no majority had a disk for sound, and the new leader undid that 1.0 s later.
+Probably `watcher.round` in internal/sounds/keeper/health.go had counted two rounds of the cut while it still led, and its write waited for the cut's end. That code is as in b9838188.
+A script that cut the leader off 26 times on this build and 13 times on that one never showed it, so **this bug is open and has no test**.

@@ -11,7 +11,7 @@ Comparing the names of all tests before and after found what no author's notes h
 | 9935d7ec wrote a new internal/call/unheard_test.go over the old one. | Four tests of messages and greetings that cannot be played | They are back in unplayed_test.go, and pass. |
 | 6d418bda dropped `newer.yaml` from the test of `upgrade finish`. | The only check on real nodes that a new level's setting is refused before the finish and accepted after it | It is back, with `max_calls: 0`. |
 | 9ccec755 let test/repro/run pass a script that shows an open bug. | It also passed such a script's control, which must say `ok`. | A control fails again. |
-| 6d418bda deleted the tests that shut out builds of levels 0 and 1. | Such a build can still return after a whole cluster was stopped and upgraded. | Only b9838188 is tested for that. |
+| 6d418bda deleted the tests that shut out builds of levels 0 and 1. | Such a build can still return after a whole cluster was stopped and upgraded. | The tests that open their data now start each such build again, and it is shut out. |
 | 417b7df0 let the history's new rule on old epochs pass every request, since an heir repeats the INVITE of a ringing call. | An old epoch's BYE or re-INVITE to an end that was left alone | Only that INVITE passes. |
 | e8095d1e gave `gray-starved-cluster-loses-calls` 1.4 cores in place of 0.8, and its own check of bills. | That check looks at a call's length and its doubt, and not at its legs. | The script is new, and now marks a measured threshold. The bug stays open. |
 
@@ -104,3 +104,7 @@ In the last run two calls had gaps of 210 and 219 ms in a surge of 5,000 calls a
 That tone was due in a second in which the cluster refused new messages. The store's leader had been cut off for 7.6 s. As it returned it logged that no majority had a disk for sound, and the new leader undid that 1.0 s later.
 Probably `watcher.round` in internal/sounds/keeper/health.go had counted two rounds of the cut while it still led, and its write waited for the cut's end. That code is as in b9838188.
 A script that cut the leader off 26 times on this build and 13 times on that one never showed it, so **this bug is open and has no test**.
+
+## The reader's own changes
+
+Another model read the two that it made to the history's checker. Both are sound. Only a ringing call's repeated INVITE is left out of the new rule on epochs, and the webhook's record must now equal the operator's without `hidden_from`, as the manual says.

@@ -90,6 +90,11 @@ func opensWhole(t *testing.T, release build) {
 	c.restart(current, c.all()...)
 	c.expect("after the upgrade", held, stored...)
 	c.run(current, "status --dir .", 0, oldest)
+	if slices.Contains([]build{third, fourth, fifth}, release) { // These ran beside later releases, and the raised level shuts them out.
+		c.launch(release, "s3")
+		c.expectShutOut("s3")
+		c.restart(current, "s3")
+	}
 	c.run(current, "upgrade finish --dir .", 0, highest)
 	c.restart(current, c.all()...)
 	c.expect("at the new level", held, stored...)

@@ -123,3 +123,22 @@ func TestAMutedCarrierThatIgnoresItsTrialStaysInTheCall(t *testing.T) {
 		s.hangUp(alice, carrier)
 	})
 }
+
+// A stalled link looks like a cut, and its backlog would come to an anchor that no longer records.
+func TestACarrierThatFallsSilentInAMessageKeepsItsAnchor(t *testing.T) {
+	tellIn(t, Plan{Office: true}, func(s *stage) {
+		v := s.visit(s.carrier, box)
+		v.reply(replies{"leave_message": "#"}, v.tapped)
+		s.pause(3 * time.Second)
+		first := v.anchor
+		v.muted, v.mutedAt = true, s.world.now
+		for until := s.world.now + 6*time.Second; s.world.now < until; s.wait() {
+			if v.anchor != first {
+				s.broken("it was moved from %v to %v", first, v.anchor)
+			}
+		}
+		v.muted = false
+		v.endRecording(v.hears("message_saved"))
+		v.isDismissed()
+	})
+}

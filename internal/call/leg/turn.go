@@ -59,6 +59,8 @@ type Status struct {
 	Admitted                  bool
 	Answered, Ended, Recorded bool
 	Emergency                 bool
+	// TakesMessage says that the caller's anchor records a message or a greeting.
+	TakesMessage bool
 	// Progress is the status, 180 or 183, that a waiting caller should have; 0 for none.
 	Progress int
 	// RingsFor is the leg for which somebody is being rung; 0 for none.

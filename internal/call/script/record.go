@@ -56,6 +56,9 @@ func (r *recording) order(w World, v *Verb) {
 	}
 }
 
+// Records reports whether the caller's anchor has a tap.
+func (s *Script) Records() bool { return s.Recording.Tap.File != "" }
+
 func (s *Script) record(w World, v *Verb) {
 	r := &s.Recording
 	if s.Phase == fresh {

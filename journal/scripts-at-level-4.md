@@ -1,3 +1,35 @@
 # All scripts at level 4
 
-The scripts of test/repro were run after the fixes for level 4. They found [one regression](bugs/voicemail-stalled-carrier-moved-from-backlog.md).
+**Problem.** About 90 commits since b9838188 had each been tried only with the scripts near them.
+
+**How.** Each of the 728 scripts of test/repro was started once, two to a pair of cores, with a limit of 420 s. [The list](scripts-at-level-4.txt) has each one's commit and verdict, and every later run.
+Those that did not say ok were run again, most of them alone on three or four cores. Only a few were also run on b9838188.
+
+| First run | Scripts |
+|---|---|
+| ok | 693 |
+| an open bug, as expected | 2 |
+| BUG | 15 |
+| trouble | 18 |
+
+Of the first runs, 186 were on 18063cf3, 59 on 503bbd4a, 61 on 7e3faa04 and 422 on ddd866a6. So the areas that had changed most did not run on the last commit.
+
+**One regression.** [A carrier whose link stalled in a message was moved away from its backlog](bugs/voicemail-stalled-carrier-moved-from-backlog.md), and two scripts showed it. Both say ok with the fix. The feature's own tests had only calls between two ends.
+
+**One script was out of date.** `calls-withheld-number-shown` looked for the number in the operator's record, which has had `hidden_from` since before b9838188. It now leaves that field out, and also reads the tenant's record.
+
+**Not settled.**
+
+| Script | What was seen |
+|---|---|
+| `sites-link-cut-silences-calls` | On three cores it said BUG twice, with silences of 5.7 and 14 s. On four and six it said ok, with 1.8 and 1.7 s. b9838188 had 1.9 s on four, and was not run on three. |
+| `history-silent-bye-as-store-returns-billed-short` | On crowded cores 7 of 24 bills were about 7 s short, and with more room none. [Its fix](bugs/history-silent-bye-as-store-returns-billed-short.md) therefore still depends on processor time. |
+| `gray-slow-disks-stall-takeover`, `gray-common-stalls-fence-healthy-servers`, `sites-far-backups-dropped` | They lost 16, 9 and 1 calls on crowded cores, and none alone. |
+| `calls-digit-twice-after-reset` | It waits 10 s for a response, and the server resets the connection after 10 s. The manual allows 16 s, so the script probably has a race. It was left as it is. |
+| `sounds-backlog-lost-past-half-hour` | It takes 32 minutes, and was stopped. |
+| `operator-ten-times-the-size` | On a shared pair of cores, `records` said that the store does not answer after the restore. It takes over five minutes, and was not run again. |
+| `office-heir-turns-night-switch-again` | Its 15 rounds outlasted the limit, and a second run was stopped after about two minutes. It has no verdict. |
+
+All others that failed at first said ok in a later run, `history-hook-drain-silences-late-offer` and `calls-pickup-dials-emergency` only in their third. Crowded cores are the likely cause, since meters were seconds late and clusters did not start, but none was traced.
+
+**What to do differently.** Scripts with six nodes or more (`history-*`, `sites-*`, `gray-*`) need four cores each. On shared pairs about one in five of them failed, and each had to be run twice.

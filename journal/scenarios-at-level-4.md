@@ -29,3 +29,51 @@ The lab ran too late in all three runs of `sites-quarter` too, so their silences
 
 At 61f5225a, `test/repro/strangers-fill-the-routers-table`, which runs `stress-flood-loss` with its flood, said ok with a silence of 226.
 An audit of two sites (seed 560402, 4 minutes) ran on the six cores that `far-sites` and that script left free, and exited with status 0.
+
+## `harborline`, beside b9838188
+
+The two builds ran alternately, in the order of the table, and the newer build's lab judged both (`--binary`). The first pair ran on one machine and the others on a second, whose host was much busier.
+
+| Seed | Build | Verdict | Loss | Freeze | Drain | Untouched calls | Late | Withheld | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 771937 | b9838188 | **Failed**, for 2 reused CSeqs | 141 | 99 | 67 | 104 | 108 | 9 s | 2,388 s |
+| 771937 | ddd866a6 | Passed | 130 | 152 | 62 | 116 | 127 | 11 s | 2,367 s |
+| 604283 | b9838188 | **Failed**, for a reused CSeq | 128 | 170 | 89 | 246 | 332 | 140 s | 2,426 s |
+| 604283 | 40d8a3ec | **Failed**, as described below | 628 | 2,670 | 576 | 2,198 | 1,610 | 317 s | 2,514 s |
+| 918356 | b9838188 | **Failed**, for 5 reused CSeqs and the drain's gap | 378 | 343 | 282 | 616 | 891 | 448 s | 2,438 s |
+| 918356 | 40d8a3ec | Passed | 104 | 392 | 97 | 395 | 144 | 42 s | 2,410 s |
+
+None of the six lost a saved call, or had a wrong bill or a false takeover. The newer build reused no CSeq. Since the host's share differed so much, only the first pair's silences can be compared.
+
+The newer build's failed run had a drain's gap of 576, 16 stale actions, 79 unreachable phones and 17 wrong refusals, and refused 1.1% of new calls. The refusals that were looked at were 503s, one of them before any fault.
+b9838188 refused nothing in a run from which the host withheld more, and its silences there were shorter. The new refusal of calls on a server that lacks processor time may explain the 503s, but that was not traced. One run of each cannot tell whether the newer build bears a busy host worse.
+
+## `sites-quarter` at ddd866a6
+
+Seed 772011 ran again, since the rule for refusing new calls had changed. It **failed**, with the lab 824 late, 20 s withheld and 2,638 s of CPU.
+
+| | e56eb651 | ddd866a6 |
+|---|---|---|
+| Worst silence: the server; the site; any call | 1,755; 372; 1,755 | 314; 345; 3,185 |
+| The drain's gap: p50; p99; worst | 159; 396; 996 | 192; 502; 580 |
+| Unreachable phones | 90 | 0 |
+| Wrong refusals | 0 | 206 |
+| Stale packets | 4 | 2 |
+| Bills with a needless doubt | 1 | 1 |
+| Lost saved calls; false takeovers | 0; 0 | 0; 0 |
+
+The three wrong refusals that were looked at were 503s from one server, 11 s before the first fault.
+
+## The cost of a call
+
+    go run ./bench/calls -binary ./stayline -systems stayline -cores 6 -p99 500ms -for 8s -rates 1000,1500,2000
+
+The builds ran alternately, three times each, with a fresh seed in every run.
+
+| Calls a second | b9838188: µs of CPU for a call | ddd866a6 | b9838188: set-up p99 | ddd866a6 |
+|---|---|---|---|---|
+| 1,000 | 4,347, 4,000, 4,011 | 4,001, 4,058, 4,015 | 139, 68, 44 | 78, 78, 55 |
+| 1,500 | 3,171, 3,003, 3,203 | 3,170, 3,050, 3,115 | 206, 128, 117 | 220, 130, 176 |
+| 2,000 | 2,506, 2,566, 2,660 | 2,567, 2,548, 2,556 | 321, 352, 265 | 535, 355, 167 |
+
+The cost did not change measurably. b9838188 sustained 2,000 a second in all three runs. ddd866a6 did in two, and in its first it refused 629 of 16,000 calls with 503. Every run's records were right.

@@ -120,7 +120,8 @@ func openDatabase(path string) (*database, error) {
 		return db, err
 	}
 	// The cache is filled only by large additions, which would otherwise write their pages more than once.
-	writer, err := open(1, "journal_mode(WAL)", "synchronous(FULL)", "cache_size(-196608)", "wal_autocheckpoint(8192)", "journal_size_limit(67108864)")
+	// The tallies' triggers make each insert keep an undo log, which would otherwise go to a temporary file.
+	writer, err := open(1, "journal_mode(WAL)", "synchronous(FULL)", "cache_size(-196608)", "temp_store(MEMORY)", "wal_autocheckpoint(8192)", "journal_size_limit(67108864)")
 	if err != nil {
 		return nil, err
 	}

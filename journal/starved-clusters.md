@@ -58,6 +58,10 @@ So it lost no call with 1.4 cores, which is 0.8 times what the calls needed for 
 A rule on lateness alone refuses calls on nearly idle servers whenever a host stalls. So the server must have 100 streams, and a freeze of any length counts as one half second of the three.
 At first, lateness without lost audio was enough too. A run of `sites-quarter` then refused 90 calls 5 s after a server's loss. We did not trace those, but made dropped audio a condition.
 
+With 1.5 s of dropped audio as the rule, one server of `sites-quarter` still refused 206 calls before any fault, and `harborline` 1.1% on a host that stalled. The time is now 5 s, by this reasoning and not by a trace of those runs:
+a call lasts minutes, so refusing for two seconds takes about 1% off a server's audio, and no end's timer runs out in so short a shortage. Set-ups that are themselves the overload are shed by the admission queue, as before.
+We had also suspected this rule for 629 refusals in `bench/calls` at 2,000 a second. It cannot be, since that benchmark sends no audio.
+
 ## What failed
 
 - Five steps of niceness for audio in place of ten, to leave the store more: 157 calls lost with 1 core. The host withheld 47 s in that run, so it proves little, and it was not repeated.

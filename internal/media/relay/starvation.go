@@ -21,6 +21,9 @@ const (
 	spanTime = 500 * time.Millisecond
 	// It is starved after starvedSpans bad spans in a row, and until fedSpans others have followed.
 	starvedSpans, fedSpans = 3, 2
+	// It is swamped after swampingSpans in a row in which it dropped audio. Refusals ease it only as fast as calls end,
+	// so they cannot help through a shorter shortage, and no end's timer runs out in one.
+	swampingSpans = 10
 	// A lane is behind once it has not been empty for behindAfter.
 	behindAfter = 2 * idleWait
 	// In a bad span, the lanes were behind for behindShare of the time or an ordinary thread woke starvedBy late.
@@ -81,7 +84,7 @@ func (s *starvation) judge(l lateness) {
 	if count(&s.goodSpans, !bad) >= fedSpans {
 		s.starved.Store(false)
 	}
-	if count(&s.swampedSpans, l.loaded && l.missed && over >= 1) >= starvedSpans {
+	if count(&s.swampedSpans, l.loaded && l.missed && over >= 1) >= swampingSpans {
 		s.swamped.Store(true)
 	}
 	if count(&s.easedSpans, !l.loaded || !l.missed || over < 0.5) >= fedSpans {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,16 +13,18 @@ func TestOnlyAServerWithCallsIsSwampedAndOnlyByLastingLateness(t *testing.T) {
 	idleAndStalled, calm := lateness{behind: 1, overslept: time.Second, missed: true}, lateness{overslept: time.Millisecond, loaded: true}
 	late, easing := lateness{behind: 0.5, loaded: true, missed: true}, lateness{behind: 0.15, loaded: true, missed: true}
 	busy := lateness{behind: 0.5, overslept: time.Second, loaded: true}
+	lasting := slices.Repeat([]lateness{late}, 10)
 	for name, test := range map[string]struct {
 		spans   []lateness
 		swamped bool
 	}{
-		"a host that stalls an idle server": {[]lateness{idleAndStalled, idleAndStalled, idleAndStalled, idleAndStalled}, false},
-		"stalls now and then":               {[]lateness{late, late, calm, late, late}, false},
-		"late, with no audio lost":          {[]lateness{busy, busy, busy, busy}, false},
-		"lasting lateness":                  {[]lateness{late, late, late}, true},
-		"eased a little by refusals":        {[]lateness{late, late, late, easing, easing, calm}, true},
-		"over":                              {[]lateness{late, late, late, calm, calm}, false},
+		"a host that stalls an idle server": {slices.Repeat([]lateness{idleAndStalled}, 20), false},
+		"stalls now and then":               {slices.Concat(lasting[1:], []lateness{calm}, lasting[1:]), false},
+		"late, with no audio lost":          {slices.Repeat([]lateness{busy}, 20), false},
+		"a crowded moment of 4.5 s":         {lasting[1:], false},
+		"lasting lateness":                  {lasting, true},
+		"eased a little by refusals":        {slices.Concat(lasting, []lateness{easing, easing, calm}), true},
+		"over":                              {slices.Concat(lasting, []lateness{calm, calm}), false},
 	} {
 		var s starvation
 		for _, span := range test.spans {

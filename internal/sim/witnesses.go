@@ -32,8 +32,13 @@ func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
 	left := j.leaving(e, record)
 	around := span{min(left.from, record.EndedAt.Sub(epoch)), left.to + unsavedTime}
 	for _, election := range j.world.elections { // The save waits for one too.
-		if left.from <= election.from && election.from <= left.to+j.timeToSave(e, left.to) {
+		if left.from <= election.to && election.from <= left.to+j.timeToSave(e, left.to) {
 			around.to = max(around.to, election.to+lateCommit)
+		}
+	}
+	for _, began := range j.world.holdUps { // And for an earlier write, which may be slow both ways.
+		if left.from-lateCommit <= began && began <= min(around.to, left.to+lateCommit) {
+			around.to = max(around.to, began+lateCommit)
 		}
 	}
 	if (e.sentBye() || e.Cause == trace.RemoteBye) && !j.disturbedIn(e, around) {

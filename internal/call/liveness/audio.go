@@ -67,7 +67,8 @@ func (a *audio) outdates(l lapse) bool {
 
 // outlived reports whether the holder of the latest hearing came back from the lapse, and lost the anchor only in a later one.
 func (a *audio) outlived(l lapse) bool {
-	return a.latest.since.After(l.From) && slices.ContainsFunc(a.lapses, func(later lapse) bool { return later.kind == moved && later.From.After(l.To) })
+	cameBack := a.latest.since.After(l.From) || !a.latest.at.Before(l.To) // A suspended holder listens on.
+	return cameBack && slices.ContainsFunc(a.lapses, func(later lapse) bool { return later.kind == moved && later.From.After(l.To) })
 }
 
 // flowing reports whether the anchor has reported audio, and would have reported a stop.

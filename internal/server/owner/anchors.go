@@ -20,6 +20,7 @@ const (
 	// answerTime is how long an owner waits for a holder before it asks again.
 	answerTime      = 300 * time.Millisecond
 	allocationTries = 10
+	askTries        = 3
 )
 
 var errNoAnswer = errors.New("no holder answered")
@@ -44,6 +45,7 @@ type anchor struct {
 	addressEpoch ident.Epoch // Of the holder that was last sent the spec; 0 if none was.
 	ticket       uint64      // Of the Install that has no answer yet, else 0.
 	rebridging   bool        // Its holder may still bridge it to a peer that spec no longer names.
+	askAgain     loop.Timer  // It runs while a question to another server has no report.
 	muting                   // muting.go
 }
 
@@ -204,6 +206,19 @@ func (o *Owner) answered(c *hosted, answer peer.Answer) {
 	}
 }
 
+// askAnchor asks for a report, and again if another server gives none. After an outage a link gives up all that waits in
+// it, and what the anchor has heard since then is lost with its holder unless it is reported.
+func (o *Owner) askAnchor(c *hosted, at netip.AddrPort, tries int) {
+	o.Orders.Submit(o.order(c, at.Addr(), peer.ToHolder{Ask: &at}))
+	if a := c.anchorAt(at); a != nil && tries > 1 && !o.Addresses.Holds(at.Addr()) {
+		a.askAgain.Start(o.Loop, o.Allow(answerTime, 1), func() {
+			if o.runs(c) && c.anchorAt(at) == a {
+				o.askAnchor(c, at, tries-1)
+			}
+		})
+	}
+}
+
 // reportFor also removes an anchor whose Remove was lost.
 func (o *Owner) reportFor(c *hosted, report media.Report) {
 	if c.anchorAt(report.Anchor) == nil {
@@ -212,6 +227,7 @@ func (o *Owner) reportFor(c *hosted, report media.Report) {
 		}
 		return
 	}
+	c.anchorAt(report.Anchor).askAgain.Stop()
 	o.noteSilenced(c, c.anchorAt(report.Anchor), &report)
 	if o.feed(c, call.Reported{Report: report}); report.Heard && c.missing() || report.Played != 0 {
 		// Until it has saved that the end is back, the next heir would bill none of the outage. And a caller speaks after a beep.

@@ -179,7 +179,7 @@ func (o *Owner) ask(c *hosted, effects call.Effects) {
 		o.allocate(c, allocation)
 	}
 	for _, anchor := range effects.Ask {
-		o.Orders.Submit(o.order(c, anchor.Addr(), peer.ToHolder{Ask: &anchor}))
+		o.askAnchor(c, anchor, askTries)
 	}
 	for _, stay := range effects.Stays {
 		o.Orders.Submit(o.order(c, stay.IP, peer.ToHolder{Stay: stay.For}))

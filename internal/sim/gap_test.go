@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/lab/trace"
+)
+
+// The callee answers no probe, so only its anchor shows that it has outlasted the outage. A link that has delivered nothing
+// for a second gives up all that waits, and so the owner's first question too.
+func TestAnEndThatTalksAfterAnOutageIsBilledUntilItsHolderIsLost(t *testing.T) {
+	type mishap struct {
+		outage    time.Duration
+		linkStuck bool
+	}
+	var all []mishap
+	for d := 2 * time.Second; d < 2200*time.Millisecond; d += 40 * time.Millisecond {
+		all = append(all, mishap{d, false}, mishap{d, true})
+	}
+	tellEach(t, Plan{}, all, func(s *stage, m mishap) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		owner, holder := w.incarnations[s.owned().Owner], w.routes[callee.anchor.Addr()]
+		if owner == holder {
+			s.broken("the owner holds the callee's anchor")
+		}
+		s.loseMajority(m.outage)
+		w.faults.unplugged = s.bob
+		if m.linkStuck {
+			l := owner.links[holder.self.Incarnation]
+			l.queue, l.stuck = [][]byte{codec.Encode(peer.Message{})}, m.outage
+			w.after(m.outage+retransmit, l.transmit)
+		}
+		s.pause(m.outage + 2*time.Second)
+		s.crashHolderOf(callee)
+		callee.HangUp(trace.HungUp)
+		s.pause(time.Second)
+		w.faults.unplugged = nil
+		s.expectBill(caller, callee, billingError)
+	})
+}
+
+// The BYE dies with the owner and its anchors, so the heir has only the date of the loss.
+func TestAHangUpThatWaitsForAnElectionAndDiesWithItsOwnerIsBilledToASecond(t *testing.T) {
+	type timing struct{ talk, wait time.Duration }
+	var all []timing
+	for talk := time.Second; talk < 2*time.Second; talk += 200 * time.Millisecond {
+		for wait := 500 * time.Millisecond; wait <= 1500*time.Millisecond; wait += 100 * time.Millisecond {
+			all = append(all, timing{talk, wait})
+		}
+	}
+	tellEach(t, Plan{}, all, func(s *stage, c timing) {
+		w := s.world
+		caller, _ := s.call(s.alice, bob, s.bob)
+		s.pause(c.talk)
+		w.store.ledgerStalled = w.now + 100*time.Millisecond + c.wait + packetTime
+		w.elections = append(w.elections, span{w.now, w.store.ledgerStalled})
+		s.pause(100 * time.Millisecond)
+		caller.HangUp(trace.HungUp)
+		s.pause(c.wait)
+		s.crashHolderOf(caller)
+		s.expectBill(caller, caller, billingError)
+	})
+}
+
+func TestSeedsOfThoseTwoStories(t *testing.T) {
+	replaySeeds(t, Draw, map[string][]uint64{"a BYE waited behind a write that was slow both ways": {8140015328}, "a link gave a question to an anchor up": {8140029451}})
+}

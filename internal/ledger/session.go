@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
 	"stayline/internal/store"
 	"stayline/internal/store/replica"
 )
@@ -43,6 +44,8 @@ type SessionConfig struct {
 	// OnFenced is called when the ledger refuses the incarnation, which must then end whatever the root store says.
 	OnFenced func()
 	Reserve  *Reserve // Optional.
+	// Turns, if set, gathers the usual requests of each turn of a busy loop.
+	Turns *loop.Turns
 }
 
 // Session is one incarnation's way to the ledger. It puts requests together in batches, and has each command applied at
@@ -57,8 +60,8 @@ type Session struct {
 func NewSession(ctx context.Context, cfg SessionConfig) *Session {
 	s := &Session{cfg: cfg, ctx: ctx}
 	for i := range s.writes {
-		s.writes[i].session, s.writes[i].urgent, s.writes[i].writes = s, i == 1, true
-		s.reads[i].session, s.reads[i].urgent = s, i == 1
+		s.writes[i].begin(s, i == 1, true)
+		s.reads[i].begin(s, i == 1, false)
 	}
 	return s
 }
@@ -119,6 +122,7 @@ type batch struct {
 type lane struct {
 	session        *Session
 	urgent, writes bool
+	flush          func() // Has what is due sent.
 
 	mu             sync.Mutex
 	unsent         []batch
@@ -127,6 +131,13 @@ type lane struct {
 	sent, answered uint64
 	sentAt         time.Duration
 	sending        bool // One caller at a time passes batches to the log, which keeps their order without holding mu.
+}
+
+func (l *lane) begin(s *Session, urgent, writes bool) {
+	l.session, l.urgent, l.writes, l.flush = s, urgent, writes, l.send
+	if !urgent {
+		l.flush = s.cfg.Turns.Output(l.send)
+	}
 }
 
 func (l *lane) push(request coded, done receiver) {
@@ -142,7 +153,8 @@ func (l *lane) push(request coded, done receiver) {
 	b := &l.unsent[len(l.unsent)-1]
 	b.data, b.receivers = appendRequest(b.data, request), append(b.receivers, done)
 	l.waiting++
-	l.sendAndUnlock()
+	l.mu.Unlock()
+	l.flush()
 }
 
 func (l *lane) due(now time.Duration) bool {
@@ -158,7 +170,8 @@ func (l *lane) due(now time.Duration) bool {
 	return len(l.unsent) == 1 && now-l.sentAt >= lateAfter*time.Duration(inFlight-freeInFlight+2) // Full batches mean that the log lags.
 }
 
-func (l *lane) sendAndUnlock() {
+func (l *lane) send() {
+	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.session
 	for now := s.cfg.Uptime(); !l.sending && l.due(now); {
@@ -201,7 +214,8 @@ func (l *lane) receive(receivers []receiver, result []byte, err error) {
 	}
 	l.mu.Lock()
 	l.answered++
-	l.sendAndUnlock()
+	l.mu.Unlock()
+	l.send()
 }
 
 func answersOf(result []byte, err error) (*coder, error) {

@@ -29,7 +29,7 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 
 	settings := transport.Config{
 		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate, LetReset: in.gate.LetReset, Drawn: in.Drawn,
-		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
+		Turns: in.turns, OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
 		OnDialledLost: func(flow sip.Flow) { in.loop.Post(func() { in.trunks.ConnectionLost(flow) }) },
 		IsCarrier:     func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },
 		Unserved:      func(ip netip.Addr) bool { return in.mover.Fault(ip) != nil },

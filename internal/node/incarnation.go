@@ -64,6 +64,7 @@ type incarnation struct {
 	guard     *auth.Guard
 
 	loop       *loop.Real // Runs server and trunks.
+	turns      *loop.Turns
 	server     *server.Server
 	trunks     *trunk.Manager
 	view       *cluster.View                  // The server's.
@@ -89,7 +90,9 @@ type incarnation struct {
 // incarnate runs one incarnation until it is fenced or ctx ends, and returns when nothing of it is left.
 // Its entry begins as the given one.
 func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry cluster.Server) (*incarnation, error) {
-	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New(), lampLoop: loop.New(), unopened: map[netip.Addr]cluster.Address{}}
+	in := &incarnation{node: n, unopened: map[netip.Addr]cluster.Address{}}
+	in.loop, in.turns = loop.NewInTurns()
+	in.registrarLoop, in.lampLoop = loop.NewFollower(in.turns), loop.NewFollower(in.turns)
 	in.borrower = newBorrower(in.limitLoan)
 	in.draining.Store(entry.Draining)
 	in.wasCutOff = n.latest().Ends.Silent()
@@ -177,7 +180,7 @@ func (in *incarnation) open(closers *[]func()) error {
 	}
 	*closers = append(*closers, in.relay.Close)
 
-	in.link, err = link.Start(in.ctx, link.Config{Self: in.self, TLS: in.node.store.TLS(), Gate: in.gate, OnMessage: in.onPeer, OnGap: in.onGap, Log: in.log})
+	in.link, err = link.Start(in.ctx, link.Config{Self: in.self, TLS: in.node.store.TLS(), Gate: in.gate, Turns: in.turns, OnMessage: in.onPeer, OnGap: in.onGap, Log: in.log})
 	if err != nil {
 		return err
 	}
@@ -193,7 +196,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 	root, began := in.session, time.Now()
 	session := ledger.NewSession(in.ctx, ledger.SessionConfig{
 		Log: in.node.ledger, Self: in.self.Incarnation, Run: rand.Uint64() | 1, Uptime: func() time.Duration { return time.Since(began) }, OnFenced: in.end,
-		Reserve: &in.node.reserve,
+		Reserve: &in.node.reserve, Turns: in.turns,
 	})
 	guard := auth.NewGuard(in.node.secret, in.self.Incarnation)
 	guard.Log, in.guard = in.log, guard

@@ -38,6 +38,8 @@ type Loop interface {
 // Real is a Loop on the machine's clock.
 type Real struct {
 	waiting, urgent *queue.Queue[func()]
+	wake            func() // Tells the loop that something waits.
+	turns           *Turns // Nil for a loop that always runs at once.
 	// timers are those that have not run. Each keeps all that its function reaches in memory, for hours if it
 	// bounds a call, so the loop gets rid of them as it ends. Only the loop's goroutine uses the map.
 	timers map[*time.Timer]struct{}
@@ -48,11 +50,29 @@ type Real struct {
 
 	crew      crew
 	batchSize int
+	count     uint64 // Of the functions run.
+	escort    priority.Escort
 }
 
 // New returns a loop that runs nothing until Run is called.
 func New() *Real {
-	return &Real{waiting: queue.New[func()](), urgent: queue.New[func()](), timers: map[*time.Timer]struct{}{}, crew: newCrew()}
+	l := &Real{waiting: queue.New[func()](), urgent: queue.New[func()](), timers: map[*time.Timer]struct{}{}, crew: newCrew()}
+	l.wake = l.waiting.Wake
+	return l
+}
+
+// NewInTurns is New for a loop that works in turns while it is busy.
+func NewInTurns() (*Real, *Turns) {
+	l := New()
+	l.turns = newTurns()
+	return l, l.turns
+}
+
+// NewFollower is New for a loop that another keeps posting to. It is one of that loop's outputs.
+func NewFollower(of *Turns) *Real {
+	l := New()
+	l.wake = of.Output(l.waiting.Wake)
+	return l
 }
 
 // Now implements Loop.
@@ -65,7 +85,10 @@ func (l *Real) Post(f func()) { l.Offer(f, queue.NoLimit) }
 func (l *Real) Hurry(f func()) { l.urgent.Add(f, queue.NoLimit) }
 
 // Offer is Post for input from the network: it drops f and returns false when limit functions already wait.
-func (l *Real) Offer(f func(), limit int) bool { return l.waiting.Add(f, limit) }
+func (l *Real) Offer(f func(), limit int) bool {
+	defer l.wake()
+	return l.waiting.Put(f, limit)
+}
 
 // After implements Loop.
 func (l *Real) After(d time.Duration, f func()) func() {
@@ -96,51 +119,17 @@ func (l *Real) Look() int {
 
 // Run serves the loop until ctx ends. What still waits then is dropped, and so is everything posted later.
 func (l *Real) Run(ctx context.Context) {
-	var batch []func()
-	var escort priority.Escort
-	var count uint64
-	run := func(f func()) {
-		if ctx.Err() == nil {
-			count++
-			l.running.Store(count)
-			f()
-		}
-	}
-	runUrgent := func() {
-		for _, f := range l.urgent.Take(nil) {
-			run(f)
-		}
-	}
 	var helpers sync.WaitGroup
 	for range l.crew.size {
 		helpers.Go(func() { l.crew.help(ctx) })
 	}
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-l.waiting.Ready():
-		case <-l.urgent.Ready():
-			runUrgent()
+	for batch := []func(){}; ctx.Err() == nil; {
+		l.await(ctx)
+		for batch = l.waiting.Take(batch); len(batch) > 0 && ctx.Err() == nil; batch = l.waiting.Take(batch) {
+			l.runBatch(ctx, batch)
 		}
-		batch = l.waiting.Take(batch)
-		l.batchSize = len(batch)
-		behind := len(batch) >= backlog
-		for i, f := range batch {
-			if behind && i%followEvery == 0 {
-				escort.Follow()
-			}
-			select {
-			case <-l.urgent.Ready():
-				runUrgent()
-			default:
-			}
-			run(f)
-		}
+		l.turns.end()
 		l.running.Store(0)
-		if behind {
-			escort.Leave()
-		}
-		clear(batch)
 	}
 	for timer := range l.timers {
 		// Stop alone would leave it in the runtime's heap, with its function, until that is next tidied.
@@ -150,4 +139,61 @@ func (l *Real) Run(ctx context.Context) {
 	l.waiting.Close()
 	l.urgent.Close()
 	helpers.Wait() // Deferred, it would turn a panic into a hang.
+}
+
+// await returns when a turn is to begin. What is hurried does not wait for that.
+func (l *Real) await(ctx context.Context) {
+	posted, begin, beat := l.waiting.Ready(), (<-chan struct{})(nil), (<-chan time.Time)(nil)
+	if l.turns.Busy() {
+		posted, begin, beat = nil, l.turns.begin, l.turns.ownBeat()
+	}
+	for {
+		select {
+		case <-ctx.Done():
+		case <-posted:
+		case <-begin:
+		case <-beat:
+		case <-l.urgent.Ready():
+			if l.runUrgent(ctx); posted == nil && l.turns.Busy() {
+				l.running.Store(0)
+				continue
+			}
+		}
+		return
+	}
+}
+
+func (l *Real) runBatch(ctx context.Context, batch []func()) {
+	l.batchSize = len(batch)
+	behind := len(batch) >= backlog
+	for i, f := range batch {
+		if behind && i%followEvery == 0 {
+			l.escort.Follow()
+		}
+		select {
+		case <-l.urgent.Ready():
+			l.runUrgent(ctx)
+		default:
+		}
+		l.run(ctx, f)
+	}
+	if behind {
+		l.escort.Leave()
+	}
+	clear(batch)
+}
+
+func (l *Real) runUrgent(ctx context.Context) {
+	for _, f := range l.urgent.Take(nil) {
+		l.run(ctx, f)
+	}
+}
+
+func (l *Real) run(ctx context.Context, f func()) {
+	if ctx.Err() == nil {
+		l.count++
+		l.running.Store(l.count)
+		f()
+		l.turns.count()
+	}
 }

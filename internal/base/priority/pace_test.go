@@ -20,11 +20,11 @@ func TestPaceHoldsBackOnlyABusyGoroutine(t *testing.T) {
 		if took := waited(&p, paceBurst); took != 0 {
 			t.Errorf("a burst waited for %v", took)
 		}
-		if took := waited(&p, 100); took < 99*paceEvery || took > 100*paceEvery {
+		if took := waited(&p, 100); took < 99*Beat || took > 100*Beat {
 			t.Errorf("100 more batches took %v", took)
 		}
 		for range 1000 {
-			time.Sleep(paceEvery)
+			time.Sleep(Beat)
 			if took := waited(&p, 1); took != 0 {
 				t.Fatalf("a goroutine that keeps the pace waited for %v", took)
 			}
@@ -40,8 +40,8 @@ func TestRushLiftsThePaceAndLeavesNoDebt(t *testing.T) {
 		if took := waited(&p, 10_000); took != 0 {
 			t.Errorf("a rush waited for %v", took)
 		}
-		time.Sleep(time.Second + paceEvery)
-		if took := waited(&p, paceBurst+1); took == 0 || took > paceEvery {
+		time.Sleep(time.Second + Beat)
+		if took := waited(&p, paceBurst+1); took == 0 || took > Beat {
 			t.Errorf("after the rush, one more than a burst took %v", took)
 		}
 	})

@@ -24,17 +24,27 @@ func New[T any]() *Queue[T] { return &Queue[T]{wake: make(chan struct{}, 1)} }
 
 // Add never blocks. It drops the item and returns false when limit items already wait, or after Close.
 func (q *Queue[T]) Add(item T, limit int) bool {
+	defer q.Wake()
+	return q.Put(item, limit)
+}
+
+// Put is Add without the Wake, which its caller owes.
+func (q *Queue[T]) Put(item T, limit int) bool {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	accepted := !q.closed && len(q.waiting) < limit
 	if accepted {
 		q.waiting = append(q.waiting, item)
 	}
-	q.mu.Unlock()
+	return accepted
+}
+
+// Wake makes Ready receive.
+func (q *Queue[T]) Wake() {
 	select {
 	case q.wake <- struct{}{}:
 	default:
 	}
-	return accepted
 }
 
 // Ready receives once after any number of calls of Add.

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -49,8 +48,8 @@ type site struct {
 	opened  time.Time
 	ctx     context.Context
 	cancel  context.CancelFunc
-	udp     *net.UDPConn
-	raw     syscall.RawConn
+	udp     *udpSocket
+	stamps  stamps // Only the inbox uses it.
 	// lingering ends when the sockets of a closed site are needed no more, and gone is closed once its connections are.
 	lingering context.Context
 	depart    context.CancelFunc
@@ -75,16 +74,19 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, planned: address.Planned, since: clock.Now(), opened: time.Now(),
 		claims: claims{asked: map[ident.CallID]span{}}, streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
-	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp", s.local.String())
-	if err != nil {
+	var err error
+	if s.udp, err = listenUDP(s.local, t.prepareUDP); err != nil {
 		return nil, fmt.Errorf("SIP: %w", err)
 	}
-	s.udp = conn.(*net.UDPConn)
-	if s.raw, err = s.udp.SyscallConn(); err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
+	s.stamps.ahead = wallAhead(time.Now(), clock.BootNow())
 	s.ctx, s.cancel = context.WithCancel(t.ctx)
 	s.lingering, s.depart = context.WithCancel(t.ctx)
+	if err := t.inbox.add(s); err != nil {
+		s.cancel()
+		s.depart()
+		t.inbox.drop(s)
+		return nil, fmt.Errorf("SIP: %w", err)
+	}
 	if s.gone = make(chan struct{}); t.cfg.Backups != nil {
 		s.backup = t.cfg.Backups(s.ctx, address)
 	}
@@ -99,7 +101,6 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 			s.arrivals.inherit()
 		})
 	}
-	t.group.Go(s.readDatagrams)
 	s.listen(sip.TCP, s.local)
 	if t.tls.server != nil {
 		s.listen(sip.TLS, netip.AddrPortFrom(ip, t.cfg.SIP.TLSPort))
@@ -108,28 +109,30 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 	return s, nil
 }
 
-// control prepares every socket before it is bound. Accepted connections inherit their listener's mark.
-func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
+// control prepares a TCP socket before it is bound. Accepted connections inherit their listener's mark.
+func (t *Transport) control(_, _ string, raw syscall.RawConn) error {
 	return rawconn.Control(raw, func(fd int) error {
-		if strings.HasPrefix(network, "udp") {
-			// Without CAP_NET_ADMIN the kernel caps the size at its own limit.
-			for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
-				_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, socketBuffer)
-			}
-			// A router before a tunnel may fragment a message. Its ICMP would cost one copy at best, and is often filtered.
-			fragments := unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
-			if err := errors.Join(fragments, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)); err != nil {
-				return err
-			}
-		} else {
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(retryEvery.Milliseconds())) // Since Linux 6.15.
-		}
-		return errors.Join(
-			t.cfg.Gate.Mark(uintptr(fd)),
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_FREEBIND, 1),
-		)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(retryEvery.Milliseconds())) // Since Linux 6.15.
+		return t.prepare(fd)
 	})
+}
+
+func (t *Transport) prepareUDP(fd int) error {
+	// Without CAP_NET_ADMIN the kernel caps the size at its own limit.
+	for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, socketBuffer)
+	}
+	// A router before a tunnel may fragment a message. Its ICMP would cost one copy at best, and is often filtered.
+	fragments := unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
+	return errors.Join(fragments, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1), t.prepare(fd))
+}
+
+func (t *Transport) prepare(fd int) error {
+	return errors.Join(
+		t.cfg.Gate.Mark(uintptr(fd)),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_FREEBIND, 1),
+	)
 }
 
 func (t *Transport) dialer() net.Dialer {
@@ -140,7 +143,7 @@ func (t *Transport) dialer() net.Dialer {
 func (s *site) close() {
 	s.cancel()
 	if !s.overhears.Load() {
-		_ = s.udp.Close()
+		s.t.inbox.drop(s)
 	}
 	s.t.closing.Store(s.local.Addr(), s)
 	s.t.group.Go(func() {
@@ -156,7 +159,7 @@ func (s *site) close() {
 			clock.Pause(s.lingering, deafTime)
 		}
 		s.depart()
-		_ = s.udp.Close()
+		s.t.inbox.drop(s)
 		for _, c := range streams {
 			c.close()
 		}
@@ -194,28 +197,6 @@ func (s *site) stranded() bool {
 }
 
 func (s *site) drawn() bool { return s.t.cfg.Drawn == nil || s.t.cfg.Drawn(s.local.Addr()) }
-
-func (s *site) readDatagrams() {
-	buffer, control, stamps := make([]byte, 1<<16), make([]byte, stampSize), stamps{wallAhead(time.Now(), clock.BootNow())}
-	for {
-		n, controlSize, _, from, err := s.udp.ReadMsgUDPAddrPort(buffer, control)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			continue
-		}
-		read := time.Now() // One reading gives both the age and the date, so that a pause here cannot come between them.
-		at := clock.Node.At(read).Add(-stamps.age(stampIn(control[:controlSize]), read, clock.BootNow()))
-		s.mu.Lock()
-		s.heard.Put(from, clock.Now())
-		s.mu.Unlock()
-		if answer, is := answerKeepAlive(buffer[:n], from); !is {
-			s.t.admitDatagram(buffer[:n], sip.Flow{Local: s.local, Remote: from}, at)
-		} else if answer != nil {
-			s.sendDatagram(from, answer, maxOutgoing/sip.ReplyShare)
-		}
-	}
-}
 
 // listen binds at once if it can, and otherwise keeps trying: on loopback the last holder keeps its TCP port
 // for a moment, or for as long as it is frozen.

@@ -16,6 +16,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
+	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
@@ -89,6 +90,8 @@ type Config struct {
 	// MaxConnections bounds connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate
+	// Turns, if set, has datagrams read and sent in the turns of a busy loop.
+	Turns *loop.Turns
 	// OnMessage gets each message with the time of its arrival at the machine. It alone may block, for a message on a
 	// connection, which is then read no further.
 	OnMessage func(message sipgo.Message, flow sip.Flow, at time.Time)
@@ -109,6 +112,7 @@ type Transport struct {
 	tls    *certificates
 	quota  *quota
 	resets *resets
+	inbox  *inbox
 	outbox *outbox
 
 	registering, connecting *crowd
@@ -128,15 +132,20 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}}
+	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(cfg.Turns), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}}
 	t.started, t.holdUps.of = clock.BootNow(), recent.New[holdUpKey, *holdUp](keptHoldUps)
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
 	}
-	if t.resets, err = newResets(t); err != nil {
+	if t.inbox, err = newInbox(); err != nil {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
+	t.group.Go(func() { t.inbox.run(t.ctx, cfg.Turns) })
+	if t.resets, err = newResets(t); err != nil {
+		t.Close()
+		return nil, err
+	}
 	t.group.Go(func() { t.resets.run(t.ctx) })
 	t.group.Go(func() { t.registering.Run(t.ctx) })
 	t.group.Go(func() { t.connecting.Run(t.ctx) })

@@ -21,6 +21,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
 	"stayline/internal/base/priority"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
@@ -56,6 +57,8 @@ type Config struct {
 	Self cluster.Server
 	TLS  *tls.Config
 	Gate gate.Gate
+	// Turns, if set, gathers the messages of each turn of a busy loop.
+	Turns *loop.Turns
 	// OnMessage is called from one goroutine for each sender, and must not block.
 	OnMessage func(from ident.Incarnation, message peer.Message)
 	// OnGap says that messages to a server may have been lost, and that the way to it is open again.
@@ -121,6 +124,7 @@ func (l *Link) SetView(view *cluster.View) {
 		if !server.Fenced && inc != l.cfg.Self.Incarnation && l.peers[inc] == nil && l.ctx.Err() == nil {
 			ctx, stop := context.WithCancel(l.ctx)
 			out := &outbox{link: l, to: server, made: time.Now(), stop: stop, wake: make(chan struct{}, 1)}
+			out.flush = l.cfg.Turns.Output(out.ring)
 			l.peers[inc] = out
 			l.workers.Go(func() { out.run(ctx) })
 		}
@@ -215,11 +219,12 @@ func (l *Link) receive(conn net.Conn) error {
 
 // outbox is the way to one other incarnation.
 type outbox struct {
-	link *Link
-	to   cluster.Server
-	made time.Time
-	stop context.CancelFunc
-	wake chan struct{}
+	link  *Link
+	to    cluster.Server
+	made  time.Time
+	stop  context.CancelFunc
+	wake  chan struct{}
+	flush func() // Has ring called.
 	// downSince is nil while there is a connection, and while this server may not make one.
 	downSince atomic.Pointer[time.Time]
 
@@ -235,11 +240,15 @@ func (o *outbox) add(message peer.Message) bool {
 		return false
 	}
 	o.frames, o.count = appendFrame(o.frames, message), o.count+1
+	o.flush()
+	return true
+}
+
+func (o *outbox) ring() {
 	select {
 	case o.wake <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // take may use the memory of spare for what is added next.
@@ -350,7 +359,9 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 	for {
 		select {
 		case <-o.wake:
-			pace.Wait()
+			if !o.link.cfg.Turns.Busy() {
+				pace.Wait()
+			}
 			frames, count = o.take(frames)
 		case <-ctx.Done():
 			return context.Cause(ctx)

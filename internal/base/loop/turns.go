@@ -15,7 +15,7 @@ const (
 	// A loop is busy while it runs busyAt functions in each busyWindow, which some 200 new calls a second bring.
 	busyAt     = 500
 	busyWindow = 100 * time.Millisecond
-	// holdLimit is the longest that an output waits for a loop which is stuck in one function.
+	// holdLimit is the longest that an output waits for a loop which is stuck in one function, and the loop for a stuck reader.
 	holdLimit = 5 * priority.Beat
 )
 
@@ -45,7 +45,10 @@ type output struct {
 
 func newTurns() *Turns {
 	t := &Turns{begin: make(chan struct{}, 1), beat: time.NewTimer(0)}
-	t.overdue = time.AfterFunc(holdLimit, func() { t.flush(false) })
+	t.overdue = time.AfterFunc(holdLimit, func() {
+		t.flush(false)
+		t.signal()
+	})
 	return t
 }
 

@@ -151,3 +151,17 @@ func TestWhatIsReadOnABeatIsAnsweredOnIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAStuckReaderDoesNotStopTheLoop(t *testing.T) {
+	inTurns(t, func(t *testing.T, l *turning) {
+		l.becomeBusy()
+		go l.turns.Lead(t.Context(), func() bool {
+			<-t.Context().Done()
+			return false
+		})
+		l.flushes.Store(0)
+		if l.load(busily, time.Second); l.flushes.Load() < int64(time.Second/holdLimit)-1 {
+			t.Fatalf("%d flushes in a second", l.flushes.Load())
+		}
+	})
+}

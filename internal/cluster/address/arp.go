@@ -57,8 +57,12 @@ func newARP(c Config) (Mover, error) {
 		return nil, errors.Join(fmt.Errorf("mark the ARP socket: %w", err), conn.Close())
 	}
 	f.closed = func() { _ = conn.Close() }
-	f.expected = func(ip netip.Addr, _ ident.Epoch) { _ = announce(conn, c.Link.hardwareAddr(), ip) } // Hold announces it again.
-	a := announcer{f, conn, c.Link}
+	a := announcer{f, conn, c.Link, new(budget)}
+	f.expected = func(ip netip.Addr, _ ident.Epoch) {
+		if a.mayAnnounce(ip, time.Time{}) {
+			_ = announce(conn, c.Link.hardwareAddr(), ip) // Hold announces it again.
+		}
+	}
 	f.attract, f.answer = a.hold, func(d *draw) { a.answerNeighbours(link, d) }
 	return f, nil
 }
@@ -66,41 +70,62 @@ func newARP(c Config) (Mover, error) {
 // announcer draws addresses by gratuitous ARP and by neighbour advertisements.
 type announcer struct {
 	*floating
-	conn *packet.Conn
-	link *Link
+	conn   *packet.Conn
+	link   *Link
+	budget *budget
+}
+
+func (a announcer) mayAnnounce(ip netip.Addr, last time.Time) bool {
+	return ip.Is6() || a.budget.allows(last, time.Now())
 }
 
 func (a announcer) hold(d *draw) {
+	var last time.Time // Zero while the neighbours may not know.
 	for pause := firstRepeat; ; pause = min(2*pause, lastRepeat) {
 		if !a.gate.Open() {
-			pause = firstRepeat
+			pause, last = firstRepeat, time.Time{}
 		}
 		if !a.awaitGate(d.ctx) {
 			return
 		}
 		own, fault := a.link.hardwareAddr(), a.link.Fault()
-		if err := announce(a.conn, own, d.ip); err == nil || a.gate.Open() {
-			if err != nil && d.asking.failure() == nil {
-				a.failed("announce", d.ip, err)
-			}
-			if err == nil {
-				d.told(time.Now())
-			} else {
-				d.toldAt.Store(nil)
-			}
-			d.asking.set(describe("announce", d.ip, err))
+		if a.mayAnnounce(d.ip, last) {
+			last = a.tell(d, own)
 		}
 		if d.asking.failure() != nil { // One packet that met a shut gate or a full queue must not pass for a lasting fault.
 			pause = min(pause, firstRetry)
 		}
+		left := pause
+		if !last.IsZero() {
+			left = min(pause, time.Until(last.Add(lastRepeat)))
+		}
 		// The neighbours must hear at once of an interface that is back, or that has another hardware address.
-		for left := pause; left > 0 && clock.Pause(d.ctx, min(left, lookEvery)); left -= lookEvery {
+		for ; left > 0 && clock.Pause(d.ctx, min(left, lookEvery)); left -= lookEvery {
 			if !bytes.Equal(own, a.link.hardwareAddr()) || fault != nil && a.link.Fault() == nil {
-				pause = firstRepeat
+				pause, last = firstRepeat, time.Time{}
 				break
 			}
 		}
 	}
+}
+
+// tell announces the address and notes the outcome. It returns when that was, or zero if it failed.
+func (a announcer) tell(d *draw, own net.HardwareAddr) time.Time {
+	err := announce(a.conn, own, d.ip)
+	if err == nil {
+		now := time.Now()
+		d.told(now)
+		d.asking.set(nil)
+		return now
+	}
+	if a.gate.Open() {
+		if d.asking.failure() == nil {
+			a.failed("announce", d.ip, err)
+		}
+		d.toldAt.Store(nil)
+		d.asking.set(describe("announce", d.ip, err))
+	}
+	return time.Time{}
 }
 
 // announce sends an ARP request for the address from the address itself (RFC 5227 §2.3).

@@ -65,7 +65,7 @@ func (c *checker) sounds(n Node) {
 		target, err := url.Parse(s3.URL)
 		c.require(err == nil && private(s3.URL) && strings.Trim(target.Path, "/") != "" && target.User == nil, "sounds.s3.url",
 			"write https://HOST/BUCKET; http:// is only for this machine's loopback")
-		c.require(s3.AccessKey != "" && s3.SecretKeyFile != "", "sounds.s3", "give both access_key and secret_key_file")
+		c.require((s3.AccessKey == "") == (s3.SecretKeyFile == ""), "sounds.s3", "give both access_key and secret_key_file, or neither to use the machine's own credentials")
 	}
 }
 

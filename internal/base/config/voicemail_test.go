@@ -5,8 +5,9 @@ import "testing"
 func TestSoundsSettings(t *testing.T) {
 	bucket := func(url string) Sounds { return Sounds{S3: S3{URL: url, AccessKey: "key", SecretKeyFile: "secret"}} }
 	for settings, sound := range map[Sounds]bool{
-		{}: true, {KeepFreeMB: 300}: true, {KeepFreeMB: 1}: false, {S3: S3{URL: "https://s3.example/sounds"}}: false,
-		bucket("https://s3.example/sounds/pbx"): true, bucket("http://127.0.0.1:9000/sounds"): true, bucket("http://s3.example/sounds"): false,
+		{}: true, {KeepFreeMB: 300}: true, {KeepFreeMB: 1}: false, {S3: S3{URL: "https://s3.example/sounds"}}: true,
+		{S3: S3{URL: "https://s3.example/sounds", AccessKey: "key"}}: false,
+		bucket("https://s3.example/sounds/pbx"):                      true, bucket("http://127.0.0.1:9000/sounds"): true, bucket("http://s3.example/sounds"): false,
 		bucket("https://s3.example/"): false, bucket("s3://sounds"): false, bucket("https://key:secret@s3.example/sounds"): false, bucket("%"): false,
 	} {
 		var c checker

@@ -35,7 +35,7 @@ func Open(settings config.S3) (*Bucket, error) {
 	if settings.URL == "" {
 		return nil, nil
 	}
-	secret, err := config.ReadSecret(settings.SecretKeyFile)
+	keys, err := credentialsOf(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -45,9 +45,18 @@ func Open(settings config.S3) (*Bucket, error) {
 	}
 	name, folder, _ := strings.Cut(strings.Trim(target.Path, "/"), "/")
 	client, err := minio.New(target.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(settings.AccessKey, secret, ""), Secure: target.Scheme == "https", Region: settings.Region, MaxRetries: tries,
+		Creds: keys, Secure: target.Scheme == "https", Region: settings.Region, MaxRetries: tries,
 	})
 	return &Bucket{client, name, folder}, err
+}
+
+// credentialsOf prefers the configured keys. Without them it takes the environment's, the shared file's, or those of the machine's role.
+func credentialsOf(settings config.S3) (*credentials.Credentials, error) {
+	if settings.AccessKey == "" {
+		return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}), nil
+	}
+	secret, err := config.ReadSecret(settings.SecretKeyFile)
+	return credentials.NewStaticV4(settings.AccessKey, secret, ""), err
 }
 
 // In returns a folder inside this one.

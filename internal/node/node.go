@@ -18,6 +18,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/panics"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/address"
@@ -82,6 +83,7 @@ type node struct {
 // Run runs the node until ctx ends, which stops it at once, or until leave is closed and it has handed over
 // what it holds. It begins again whenever the store gives up the history that the node has followed.
 func Run(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *slog.Logger) error {
+	rawconn.SetSignallingDSCP(*cfg.WithDefaults().DSCP)
 	for {
 		err := runOnce(ctx, cfg, leave, log)
 		if !errors.Is(err, member.ErrParted) {

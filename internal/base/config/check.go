@@ -40,6 +40,7 @@ func (n Node) mistakes() []mistake {
 	c.require(n.Server || n.Member, "server", "set `server: true`, `member: true` or both")
 	c.require(n.Lease >= minLease && n.Lease <= maxLease, "lease", "%v is not between %v and %v", n.Lease, minLease, maxLease)
 	c.require(n.KernelGate == GateRequired || n.KernelGate == GateOptional, "kernel_gate", "write required or optional")
+	c.require(*n.DSCP < 64, "dscp", "write a number from 0 to 63")
 	c.require(n.MaxCalls > 0, "max_calls", "write a number above 0")
 	c.require(n.Site == "" || nodeName.MatchString(n.Site), "site", "give a name of letters, digits, dots and dashes, such as east")
 	c.require(n.Rack == "" || nodeName.MatchString(n.Rack), "rack", "give a name of letters, digits, dots and dashes, such as r1")

@@ -27,13 +27,15 @@ type Node struct {
 	// Lease is the shortest time for which a server asks to act without a renewal: 30ms.
 	Lease      time.Duration `yaml:"lease,omitempty"`
 	KernelGate KernelGate    `yaml:"kernel_gate,omitempty"`
-	Addresses  Addresses     `yaml:"addresses,omitempty"`
-	SIP        SIP           `yaml:"sip,omitempty"`
-	Media      Media         `yaml:"media,omitempty"`
-	Records    Records       `yaml:"records,omitempty"`
-	Sounds     Sounds        `yaml:"sounds,omitempty"`
-	Mail       Mail          `yaml:"mail,omitempty"`
-	Shaken     Shaken        `yaml:"shaken,omitempty"`
+	// DSCP marks SIP and the nodes' connections to each other: 40, which is CS5.
+	DSCP      *uint8    `yaml:"dscp,omitempty"`
+	Addresses Addresses `yaml:"addresses,omitempty"`
+	SIP       SIP       `yaml:"sip,omitempty"`
+	Media     Media     `yaml:"media,omitempty"`
+	Records   Records   `yaml:"records,omitempty"`
+	Sounds    Sounds    `yaml:"sounds,omitempty"`
+	Mail      Mail      `yaml:"mail,omitempty"`
+	Shaken    Shaken    `yaml:"shaken,omitempty"`
 	// MaxCalls is where new calls are refused: 4000. Calls that are taken over never are.
 	MaxCalls limit.Positive `yaml:"max_calls,omitempty"`
 	// HEP is the UDP address of a collector that gets a copy of every call's SIP messages.

@@ -59,10 +59,14 @@ func Load(path string) (Node, error) {
 	return node, nil
 }
 
+// signallingDSCP is CS5, which RFC 4594 gives to a telephone's signalling.
+const signallingDSCP = 40
+
 // WithDefaults fills in what the file may omit.
 func (n Node) WithDefaults() Node {
 	n.Lease = cmp.Or(n.Lease, DefaultLease)
 	n.KernelGate = cmp.Or(n.KernelGate, GateRequired)
+	n.DSCP = cmp.Or(n.DSCP, new(uint8(signallingDSCP)))
 	n.SIP.Port = cmp.Or(n.SIP.Port, DefaultSIPPort)
 	n.SIP.TLSPort = cmp.Or(n.SIP.TLSPort, 5061)
 	for port := uint16(DefaultWSSPort); n.SIP.WSSPort == 0; port++ {

@@ -30,5 +30,5 @@ func (s *Service) farthest() (longest time.Duration) {
 // allowForLoss keeps a lossy way between sites fast, where the kernel has BBR. Other algorithms take each loss for congestion.
 func allowForLoss(network, address string, raw syscall.RawConn) error {
 	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
-	return rawconn.RepeatSoon(network, address, raw)
+	return rawconn.BetweenNodes(network, address, raw)
 }

@@ -72,7 +72,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:  config,
 		tls:     tlsConfig,
-		dialer:  &net.Dialer{LocalAddr: source, Timeout: time.Second, Control: rawconn.RepeatSoon},
+		dialer:  &net.Dialer{LocalAddr: source, Timeout: time.Second, Control: rawconn.BetweenNodes},
 		changed: make(chan struct{}),
 	}
 	c.fleeting.full = make(chan struct{}, 1)

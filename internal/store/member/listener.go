@@ -22,7 +22,7 @@ const stuckAfter = 1000
 type portListener struct{ *net.TCPListener }
 
 func listen(address netip.AddrPort) (portListener, error) {
-	config := net.ListenConfig{Control: rawconn.RepeatSoon} // Its connections inherit that.
+	config := net.ListenConfig{Control: rawconn.BetweenNodes} // Its connections inherit that.
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address.String())
 	if err != nil {

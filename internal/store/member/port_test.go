@@ -24,12 +24,14 @@ func TestAPortIsFreeThoughAChildSharesItsSocket(t *testing.T) {
 	}
 }
 
-func TestBothEndsOfAConnectionRepeatALostSegmentSoon(t *testing.T) {
+func TestBothEndsOfAConnectionAreMarkedAndRepeatALostSegmentSoon(t *testing.T) {
+	const dscp = 40
+	rawconn.SetSignallingDSCP(dscp)
 	address := netip.AddrPortFrom(nettest.Loopback24(t).Addr().Next(), 7400)
 	listener, err := listen(address)
 	nettest.Must(t, err)
 	defer listener.Close()
-	dialled, err := (&net.Dialer{Control: rawconn.RepeatSoon}).Dial("tcp", address.String())
+	dialled, err := (&net.Dialer{Control: rawconn.BetweenNodes}).Dial("tcp", address.String())
 	nettest.Must(t, err)
 	defer dialled.Close()
 	accepted, err := listener.Accept()
@@ -39,6 +41,9 @@ func TestBothEndsOfAConnectionRepeatALostSegmentSoon(t *testing.T) {
 		raw, err := end.(*net.TCPConn).SyscallConn()
 		nettest.Must(t, err)
 		nettest.Must(t, rawconn.Control(raw, func(fd int) error {
+			if class, _ := unix.GetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS); class>>2 != dscp {
+				t.Errorf("%s has the class %d", end.LocalAddr(), class)
+			}
 			least, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
 			if errors.Is(err, unix.ENOPROTOOPT) {
 				t.Skip("this kernel is older than 6.15")

@@ -95,7 +95,7 @@ func dialerAt(own netip.Addr, mark func(fd uintptr) error) *net.Dialer {
 	return &net.Dialer{
 		Timeout: dialTime, LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(own, 0)),
 		Control: func(network, address string, raw syscall.RawConn) error {
-			return errors.Join(rawconn.RepeatSoon(network, address, raw), rawconn.Control(raw, func(fd int) error {
+			return errors.Join(rawconn.BetweenNodes(network, address, raw), rawconn.Control(raw, func(fd int) error {
 				return errors.Join(mark(uintptr(fd)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTime.Milliseconds())))
 			}))
 		},
@@ -104,7 +104,7 @@ func dialerAt(own netip.Addr, mark func(fd uintptr) error) *net.Dialer {
 
 // PassOn is the part of a member that runs no server. It joins servers to those that they name, until ctx ends.
 func PassOn(ctx context.Context, at ident.Endpoint, secure *tls.Config, view func() *cluster.View) error {
-	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", at.For(ident.PeerLink).String())
+	listener, err := (&net.ListenConfig{Control: rawconn.BetweenNodes}).Listen(ctx, "tcp4", at.For(ident.PeerLink).String())
 	if err != nil {
 		return err
 	}

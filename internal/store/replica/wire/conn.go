@@ -84,7 +84,7 @@ type Dialer struct {
 // NewDialer returns a dialer whose connections leave from the node's own address.
 func NewDialer(self ident.Endpoint, config *tls.Config) *Dialer {
 	source := net.TCPAddrFromAddrPort(netip.AddrPortFrom(self.Addr(), 0))
-	return &Dialer{net.Dialer{LocalAddr: source, KeepAliveConfig: keepAlive, Control: rawconn.RepeatSoon}, config}
+	return &Dialer{net.Dialer{LocalAddr: source, KeepAliveConfig: keepAlive, Control: rawconn.BetweenNodes}, config}
 }
 
 // Dial connects to a member. It fails while the member's part in the ledger does not run.

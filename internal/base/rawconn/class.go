@@ -1,0 +1,21 @@
+package rawconn
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// signalling is the process's own, since a process is one node.
+var signalling atomic.Uint32
+
+// SetSignallingDSCP chooses the code point that MarkSignalling gives from now on.
+func SetSignallingDSCP(dscp uint8) { signalling.Store(uint32(dscp)) }
+
+// MarkSignalling lets a network with QoS put a socket's packets ahead of bulk traffic. A listener's connections inherit it.
+func MarkSignalling(fd int) {
+	class := int(signalling.Load()) << 2
+	// A socket of one family refuses the other's option.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, class)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, class)
+}

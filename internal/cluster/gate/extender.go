@@ -16,7 +16,7 @@ type Extender struct {
 }
 
 // NewExtender returns an extender for the gate that has the key, and whose Config has the interface and the deadline.
-// It leaves its netlink socket open, since closing that waits for the kernel; it is for the life of a process.
+// It leaves its sockets open, since closing them waits for the kernel; it is for the life of a process.
 func NewExtender(key Key, link string, until *atomic.Int64) *Extender {
 	if key == 0 {
 		return &Extender{until: until}
@@ -33,7 +33,7 @@ type Extension struct {
 	Remade bool
 }
 
-// Extend opens the gate until the given time. It waits for the kernel.
+// Extend opens the gate until the given time. Unless the table is gone, that takes no lock and no transaction.
 func (e *Extender) Extend(until clock.Boot) (done Extension, err error) {
 	if e.kernel != nil {
 		installs := e.kernel.installs

@@ -68,7 +68,8 @@ func New(config Config) *Keeper {
 		return k
 	}
 	kernel := newKernel(k.mark, config.Interface)
-	if err := kernel.reinstall(); err != nil {
+	if err := kernel.open(); err != nil {
+		kernel.release()
 		k.bell.Close()
 		k.unavailable = explain(err)
 		return k
@@ -82,6 +83,9 @@ func New(config Config) *Keeper {
 func newMark() uint32 { return markTag | max(1, rand.Uint32()&^markMask) }
 
 func explain(err error) error {
+	if errors.Is(err, errNoNotices) {
+		return err
+	}
 	if errors.Is(err, unix.EPERM) {
 		return fmt.Errorf("the kernel's gate needs CAP_NET_ADMIN: %w", err)
 	}
@@ -172,7 +176,7 @@ func (k *Keeper) withKernel(f func() error) error {
 		k.mu.Lock()
 		err := f()
 		if k.closed.Load() {
-			k.kernel.hangUp()
+			k.kernel.release()
 		}
 		k.mu.Unlock()
 		done <- err

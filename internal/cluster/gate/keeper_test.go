@@ -347,3 +347,13 @@ func TestRulesThatAreTakenAwayComeBack(t *testing.T) {
 		t.Error("a table that was whole was mended")
 	}
 }
+
+func flushFirewall(t *testing.T) {
+	firewall := &nftables.Conn{}
+	firewall.FlushRuleset()
+	nettest.Must(t, firewall.Flush())
+}
+
+func setLoopbackDown(t *testing.T) {
+	nettest.Must(t, netlink.LinkSetDown(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: loopback}}))
+}

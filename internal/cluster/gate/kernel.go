@@ -2,8 +2,8 @@ package gate
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,19 +11,16 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
-	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
 )
 
 const (
-	// slotLinger keeps a slot well past its time, since the kernel's ticks may lag; its timeout only clears it away.
-	slotLinger = time.Second
-	// furthest bounds how far ahead slots are added, which keeps them within one netlink attribute.
-	furthest = 3 * time.Second
 	// barredFor outlasts every grant that a barred incarnation may still have.
 	barredFor     = time.Minute
 	answerTimeout = 5 * time.Second
+	// answersSize takes the kernel's answers to a transaction, about 1.5 kB for each rule. Without privilege it may give less.
+	answersSize = 1 << 20
 )
 
 // link is an interface. One made again under the same name has lost its hook, and has another index.
@@ -42,36 +39,16 @@ type kernel struct {
 	links    []link
 	installs int
 	guarded  map[netip.Addr][]byte // The mark that each address has been given.
-	loans    map[netip.Addr]*loan
+	loans    map[netip.Addr]*deadline
 
 	conn   *nftables.Conn // Nil until needed, and after a failure.
 	socket *netlink.Conn
-}
 
-// deadline is what the kernel has been told of one mark.
-type deadline struct {
-	mark     []byte
-	nextSlot time.Duration // Since 1970: the first slot not yet added.
-	offset   time.Duration // The wall clock less the boot clock, when slots were last added.
-}
-
-// tick is the step of the kernel's timeouts. One that rounds down to no ticks never expires.
-var tick = func() time.Duration {
-	var ts unix.Timespec
-	_ = unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &ts) // Fails only for an unknown clock.
-	return time.Duration(ts.Nano())
-}()
-
-// sinceTick is how much of the kernel's present tick has passed.
-func sinceTick() time.Duration {
-	var exact, coarse unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &exact)
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &coarse)
-	return min(max(time.Duration(exact.Nano()-coarse.Nano()), 0), tick)
+	courier *courier // Nil until needed.
 }
 
 func newKernel(mark uint32, extra string) *kernel {
-	return &kernel{ruleset: newRuleset(), deadline: deadline{mark: markBytes(mark)}, extra: extra, guarded: map[netip.Addr][]byte{}, loans: map[netip.Addr]*loan{}}
+	return &kernel{ruleset: newRuleset(), deadline: deadline{mark: markBytes(mark)}, extra: extra, guarded: map[netip.Addr][]byte{}, loans: map[netip.Addr]*deadline{}}
 }
 
 // egressLinks lists the interfaces by which a packet for an end may leave.
@@ -98,42 +75,62 @@ func isRouted(address net.Addr) bool {
 	return ok && (network.IP.To4() != nil || network.IP.IsGlobalUnicast())
 }
 
-// cover makes the table again if the interfaces have changed or it has lost something, and reports the latter.
+// cover makes the table again if the interfaces have changed or it may have lost something.
+// It reports a loss only if it has seen one.
 func (k *kernel) cover(links []link) (mended bool, err error) {
-	same := slices.Equal(links, k.links)
-	if same && k.intact() {
-		return false, nil
+	if !slices.Equal(links, k.links) {
+		return false, k.reinstall()
 	}
-	return same, k.reinstall()
+	switch err := k.commit(k.findLoss); {
+	case err == nil:
+		return false, nil
+	case errors.Is(err, errLost):
+		return true, k.reinstall()
+	default:
+		return false, errors.Join(err, k.reinstall())
+	}
 }
 
-// intact reports whether the chains have rules, and the addresses their guards.
-func (k *kernel) intact() bool {
-	return k.commit(func() error {
-		chains := []*nftables.Chain{k.v4.acks.chain, k.v6.acks.chain, {Table: k.table, Name: gateChain}, {Table: k.table, Name: loansChain}}
-		for _, l := range k.links {
-			chains = append(chains, &nftables.Chain{Table: k.table, Name: l.chain()})
+var errLost = errors.New("the gate's table has lost something")
+
+// findLoss checks that the chains have rules, and the addresses their guards. Each renewal checks the rules for notices.
+func (k *kernel) findLoss() error {
+	chains := []*nftables.Chain{k.v4.acks.chain, k.v6.acks.chain, {Table: k.table, Name: gateChain}, {Table: k.table, Name: loansChain}}
+	for _, l := range k.links {
+		chains = append(chains, &nftables.Chain{Table: k.table, Name: l.chain()})
+	}
+	for _, chain := range chains {
+		if rules, err := k.conn.GetRules(chain.Table, chain); len(rules) == 0 { // A table that is gone has none.
+			return cmp.Or(err, errLost)
 		}
-		for _, chain := range chains {
-			if rules, err := k.conn.GetRules(chain.Table, chain); len(rules) == 0 {
-				return cmp.Or[error](err, unix.ENOENT)
-			}
+	}
+	elements, err := k.conn.GetSetElements(k.v4.addresses)
+	more, moreErr := k.conn.GetSetElements(k.v6.addresses)
+	elements, err = append(elements, more...), errors.Join(err, moreErr)
+	for ip := range k.guarded {
+		if !hasAddress(elements, ip) {
+			return cmp.Or(err, errLost)
 		}
-		elements, err := k.conn.GetSetElements(k.v4.addresses)
-		more, moreErr := k.conn.GetSetElements(k.v6.addresses)
-		elements, err = append(elements, more...), errors.Join(err, moreErr)
-		for ip := range k.guarded {
-			if !hasAddress(elements, ip) {
-				return cmp.Or[error](err, unix.ENOENT)
-			}
-		}
-		return err
-	}) == nil
+	}
+	return err
 }
 
 func hasAddress(elements []nftables.SetElement, ip netip.Addr) bool {
 	return slices.ContainsFunc(elements, func(e nftables.SetElement) bool { return slices.Equal(e.Key, ip.AsSlice()) })
 }
+
+// open makes the table, and tries a renewal that opens nothing: its slot was in 1970.
+func (k *kernel) open() error {
+	if err := k.reinstall(); err != nil {
+		return err
+	}
+	if err := k.send(renewal(k.mark, 0, timeouts[0])); err != nil {
+		return fmt.Errorf("%w: %w", errNoNotices, err)
+	}
+	return nil
+}
+
+var errNoNotices = errors.New("the kernel's gate needs the loopback interface to be up, and to take its packets")
 
 func (k *kernel) reinstall() error {
 	links, err := egressLinks(k.extra)
@@ -141,13 +138,17 @@ func (k *kernel) reinstall() error {
 		return err
 	}
 	k.offset = 0 // The slots may be gone.
+	// The answers to all rules at once might not fit the socket.
+	if err := k.commit(func() error { return k.prepare(k.conn) }); err != nil {
+		return err
+	}
 	err = k.commit(func() error {
 		err := k.install(k.conn, links)
 		for ip, mark := range k.guarded {
 			err = errors.Join(err, k.replace(k.familyOf(ip).addresses, nftables.SetElement{Key: ip.AsSlice(), Val: mark}))
 		}
 		for ip, l := range k.loans {
-			l.offset, l.until = 0, 0
+			l.offset = 0
 			err = errors.Join(err, k.noteBorrowed(ip))
 		}
 		return err
@@ -160,45 +161,9 @@ func (k *kernel) reinstall() error {
 }
 
 // extend returns until when the kernel is sure to let packets pass.
-func (k *kernel) extend(until clock.Boot) (clock.Boot, error) {
-	return surelyBefore(until), k.change(func() error { return k.allowUntil(&k.deadline, until) })
-}
-
-// surelyBefore allows for the kernel's rounding.
-func surelyBefore(until clock.Boot) clock.Boot { return until.Add(-max(slot, tick)) }
-
-func (k *kernel) allowUntil(d *deadline, until clock.Boot) error {
-	// In this order, a pause between the two readings makes the deadline earlier.
-	wall, now := time.Duration(time.Now().UnixNano()), clock.BootNow()
-	return k.allow(d, wall, now, min(until.Sub(now), furthest))
-}
-
-// allow queues both conditions, for the span from the moment at which the clocks read wall and now.
-func (k *kernel) allow(d *deadline, wall time.Duration, now clock.Boot, span time.Duration) error {
-	if span <= 0 {
-		return nil
-	}
-	offset := wall - time.Duration(now)
-	stepped := (offset - d.offset).Abs() > slot
-	d.offset = offset
-	if current := wall &^ (slot - 1); stepped || d.nextSlot < current {
-		d.nextSlot = current
-	}
-	var slots []nftables.SetElement
-	for ; d.nextSlot+slot <= wall+span; d.nextSlot += slot {
-		key := binary.NativeEndian.AppendUint64(slices.Clip(d.mark), uint64(d.nextSlot))
-		slots = append(slots, nftables.SetElement{Key: key, Timeout: span + slotLinger})
-	}
-	var err error
-	switch {
-	case len(slots) == 0:
-	case stepped: // Some may be there from before the clock went back, and about to expire.
-		err = k.replace(k.slots, slots...)
-	default:
-		err = k.conn.SetAddElements(k.slots, slots)
-	}
-	// The kernel counts whole ticks from the last one, and rounds down.
-	return errors.Join(err, k.replace(k.leased, nftables.SetElement{Key: d.mark, Timeout: max(span+sinceTick(), tick+time.Millisecond)}))
+func (k *kernel) extend(until clock.Boot) (passes clock.Boot, err error) {
+	err = k.notify(func() (err error) { passes, err = k.allowUntil(&k.deadline, until); return err })
+	return passes, err
 }
 
 // bar outweighs any extension, even by a process that does not know of it.
@@ -240,6 +205,26 @@ func (k *kernel) replace(set *nftables.Set, elements ...nftables.SetElement) err
 	return errors.Join(k.conn.SetAddElements(set, elements), k.conn.SetDeleteElements(set, keys), k.conn.SetAddElements(set, elements))
 }
 
+// notify is change for what sends notices.
+func (k *kernel) notify(send func() error) error {
+	if err := send(); !errors.Is(err, errUnheeded) {
+		return err
+	}
+	if err := k.reinstall(); err != nil {
+		return err
+	}
+	return send()
+}
+
+func (k *kernel) send(n *notice) (err error) {
+	if k.courier == nil {
+		if k.courier, err = newCourier(); err != nil {
+			return err
+		}
+	}
+	return k.courier.deliver(n)
+}
+
 // change commits, and makes the table again if that fails: reloading a firewall often flushes every table.
 func (k *kernel) change(queue func() error) error {
 	if k.commit(queue) == nil {
@@ -256,7 +241,7 @@ func (k *kernel) commit(queue func() error) (err error) {
 	if k.conn == nil {
 		k.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
 			k.socket = socket
-			return socket.SetOption(netlink.CapAcknowledge, true)
+			return errors.Join(socket.SetOption(netlink.CapAcknowledge, true), socket.SetReadBuffer(answersSize))
 		}))
 		if err != nil {
 			return err
@@ -278,5 +263,13 @@ func (k *kernel) hangUp() {
 	if k.conn != nil {
 		_ = k.conn.CloseLasting() // Nothing is lost with it.
 		k.conn = nil
+	}
+}
+
+// release closes the sockets, which the next use opens again.
+func (k *kernel) release() {
+	if k.hangUp(); k.courier != nil {
+		k.courier.close()
+		k.courier = nil
 	}
 }

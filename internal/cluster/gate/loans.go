@@ -21,12 +21,6 @@ const (
 	borrowedFor = 24 * time.Hour
 )
 
-// loan is the kernel's deadline for one borrowed address.
-type loan struct {
-	deadline
-	until clock.Boot // As it was last told to the sender.
-}
-
 // Borrow has the kernel drop what the incarnation sends from an address from the given time on, until a later call
 // or Keep. It returns until when packets are sure to pass.
 func (k *Keeper) Borrow(ip netip.Addr, until clock.Boot) (passes clock.Boot, err error) {
@@ -48,19 +42,18 @@ func (k *Keeper) Keep(ip netip.Addr) error {
 	return err
 }
 
-func (k *kernel) borrow(ip netip.Addr, until clock.Boot) (clock.Boot, error) {
+func (k *kernel) borrow(ip netip.Addr, until clock.Boot) (passes clock.Boot, err error) {
 	if k.loans[ip] == nil {
-		k.loans[ip] = &loan{deadline: deadline{mark: markBytes(newMark())}}
+		k.loans[ip] = &deadline{mark: markBytes(newMark())}
 	}
-	l := k.loans[ip]
-	if now := clock.BootNow(); l.until <= until && 4*l.until.Sub(now) > 3*until.Sub(now) { // So small a step is not worth a transaction.
-		return l.until, nil
-	}
-	err := k.change(func() error { return errors.Join(k.noteBorrowed(ip), k.allowUntil(&l.deadline, until)) })
-	if err == nil {
-		l.until = surelyBefore(until)
-	}
-	return l.until, err
+	loan := k.loans[ip]
+	err = k.notify(func() (err error) {
+		if err = k.send(k.familyOf(ip).borrowing(k.mark, ip, loan.mark)); err == nil {
+			passes, err = k.allowUntil(loan, until)
+		}
+		return err
+	})
+	return passes, err
 }
 
 func (k *kernel) borrowedKey(ip netip.Addr) []byte { return slices.Concat(k.mark, ip.AsSlice()) }

@@ -15,6 +15,7 @@ import (
 // All nodes in a network namespace share one table, and those of connections.go. Its rules never change, and those
 // that read an IP header are there for each family:
 //
+//	chain notices:        on the loopback interface, copy a notice into @slots, @leased or @borrowed (notice.go)
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           drop a packet whose stamp is not @fresh (freshness.go)
 //	                      drop what comes from a borrowed address after its loan (loans.go)
@@ -46,6 +47,9 @@ const arpSourceAt = 14
 // slot is the step of the wall-clock deadline, about 2 ms. A power of two, so that a mask rounds to it.
 const slot time.Duration = 1 << 21
 
+// mostSlots has room for thousands of marks. Without a size, a set that a rule updates has room for about 60.
+const mostSlots = 1 << 22
+
 // The kernel calls the 16-byte register 1 "8" when it is used as four 4-byte ones.
 const (
 	register     = unix.NFT_REG_1
@@ -68,7 +72,7 @@ func newRuleset() ruleset {
 	return ruleset{
 		table: table, fresh: newFreshSet(table), v4: newFamily(table, ipv4), v6: newFamily(table, ipv6),
 		slots: &nftables.Set{
-			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
+			Table: table, Name: "slots", HasTimeout: true, Size: mostSlots, Concatenation: true,
 			KeyType: nftables.MustConcatSetType(nftables.TypeMark, nftables.TypeTimeDate),
 		},
 		leased: marks("leased"),
@@ -76,14 +80,20 @@ func newRuleset() ruleset {
 	}
 }
 
-// install queues everything that makes the table. It leaves the elements of other nodes as they are.
-func (r ruleset) install(conn *nftables.Conn, links []link) error {
+// prepare queues the sets with a timeout or a guard, and the rules for notices. It leaves the elements of other nodes as they are.
+func (r ruleset) prepare(conn *nftables.Conn) error {
 	conn.AddTable(r.table)
 	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.v4.addresses, r.v4.resetting, r.v6.addresses, r.v6.resetting, r.v4.borrowed, r.v6.borrowed} {
 		if err := conn.AddSet(set, nil); err != nil {
 			return err
 		}
 	}
+	r.heedNotices(conn)
+	return nil
+}
+
+// install queues the rest of the table.
+func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	if err := conn.AddSet(r.fresh, freshPairs()); err != nil {
 		return err
 	}

@@ -65,6 +65,8 @@ type member struct {
 	keepFree int64
 	troubles trouble.Board
 	hung     sync.RWMutex // Held while it answers nothing.
+	cut      sync.RWMutex // Held while its keeper's requests to the ledger wait.
+	refusals atomic.Int32 // Its keeper's writes of the notes that refuse sound.
 	down     atomic.Bool
 	putBytes atomic.Int64 // Of the files that it was sent.
 	stop     func()
@@ -114,7 +116,7 @@ func (s *site) start(i int) {
 	ctx, cancel := context.WithCancel(s.Context())
 	log, leads := storetest.Log(s.T).With("member", i), func() bool { return i == 0 }
 	k := keeper.Start(ctx, keeper.Config{
-		Self: m.Member, Dir: m.dir, KeepFree: m.keepFree, Client: s.client, Ledger: s.log, Copy: own, Leads: leads, Troubles: &m.troubles, Log: log,
+		Self: m.Member, Dir: m.dir, KeepFree: m.keepFree, Client: s.client, Ledger: linkedLog{s.log, m}, Copy: own, Leads: leads, Troubles: &m.troubles, Log: log,
 		MostFiles: m.mostFiles, Bucket: s.bucket, MembersVersion: s.membersVersion.Load, Wanted: func() bool { return s.dir.Load().StoresSound() },
 	})
 	mux := http.NewServeMux()

@@ -153,10 +153,11 @@ func (w *watcher) round(ctx context.Context) error {
 	noted, err := w.Copy.Find(ctx, notes.Named(sounds.UnavailableKey))
 	refusing := len(noted.Notes) > 0
 	if w.show(refusing); err != nil || !w.Leads() {
+		w.short = 0
 		return err
 	}
-	if w.short++; w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return s.Takes }) {
-		w.short = 0
+	if err := w.count(ctx); err != nil {
+		return err
 	}
 	if err := w.noteFull(ctx); err != nil {
 		return err
@@ -172,6 +173,22 @@ func (w *watcher) round(ctx context.Context) error {
 		return nil
 	}
 	return w.commit(ctx, []notes.Txn{{Put: []notes.Note{note}}}) // The next round undoes a late repeat.
+}
+
+// count asks the members whether they take sound. A leader that is cut off hears from none of them, and its refusal would
+// be written when it returns. So a round that may lead to one begins only once a majority has answered a read.
+func (w *watcher) count(ctx context.Context) error {
+	if w.short > 0 {
+		ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+		defer cancel()
+		if _, err := ledger.Get(ctx, w.Ledger, &ledger.ListNotes{Prefix: sounds.UnavailableKey, Limit: 1}); err != nil {
+			return err
+		}
+	}
+	if w.short++; w.Client.Agree(w.Client.Members(), client.Inquiry{}, func(s client.Standing) bool { return s.Takes }) {
+		w.short = 0
+	}
+	return nil
 }
 
 // noteFull keeps sounds.FullKey.

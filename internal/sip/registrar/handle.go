@@ -128,7 +128,7 @@ func (p *phone) apply(req *request, stored []Binding) ([]Binding, *refusal) {
 		if i := slices.IndexFunc(stored, func(b Binding) bool { return b.ID == contact.ID || contact.succeeds(&b) }); i >= 0 {
 			contact.Device = stored[i].Device
 		}
-		kept = slices.Insert(kept, 0, contact.Binding)
+		kept = withRoom(slices.Insert(kept, 0, contact.Binding), contact.StoredAt)
 	}
 	if len(kept) > MaxBindings {
 		return nil, tooManyDevices

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -11,6 +12,24 @@ import (
 
 // remindAhead is how long before its binding expires a device is first woken to refresh it (RFC 8599 §5.5).
 const remindAhead = 2 * time.Minute
+
+// wakeableFor is how long after its last REGISTER a mobile is still woken for calls. Its system may hold back every reminder.
+const wakeableFor = 7 * 24 * time.Hour
+
+// wakeable reports whether a binding outlasts its expiry. One on UDP does not, since its flow may become another phone's unseen.
+func (r *Registrar) wakeable(e *entry, now time.Time) bool {
+	return e.Sleeps && e.Flow.Transport.Reliable() && now.Sub(e.StoredAt) < wakeableFor && canPush(r.cfg.Directory(), e.Tenant)
+}
+
+// withRoom removes the oldest mobiles that have expired, for as long as there are too many bindings.
+func withRoom(newestFirst []Binding, now time.Time) []Binding {
+	for i := len(newestFirst) - 1; i >= 0 && len(newestFirst) > MaxBindings; i-- {
+		if b := &newestFirst[i]; b.Sleeps && now.Sub(b.StoredAt) > b.Interval+grace {
+			newestFirst = slices.Delete(newestFirst, i, i+1)
+		}
+	}
+	return newestFirst
+}
 
 // offerPush marks the contacts that are to be woken, for a tenant that has the means.
 func (r *Registrar) offerPush(req *request, tenant string) {

@@ -91,6 +91,7 @@ func (r *Registrar) sweep() {
 			r.hurry(e.phone) // Its REGISTER may have come before its binding was read, or before the call.
 		case r.due(e, now):
 			r.removeIfDue(e)
+		case now.After(e.expires) && r.wakeable(e, now): // Its flow is of no more use.
 		case now.After(e.upkeep) && r.cfg.Flows != nil:
 			e.upkeep = now.Add(r.tend(e))
 		}
@@ -108,7 +109,7 @@ func (r *Registrar) removeIfDue(e *entry) {
 
 // due reports whether the entry's binding is to be removed.
 func (r *Registrar) due(e *entry, now time.Time) bool {
-	return now.After(e.expires) && !r.inOutage(now) || r.deprovisioned(e, now) || e.ousted()
+	return now.After(e.expires) && !r.inOutage(now) && !r.wakeable(e, now) || r.deprovisioned(e, now) || e.ousted()
 }
 
 func (r *Registrar) inOutage(now time.Time) bool {

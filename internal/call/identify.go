@@ -1,11 +1,13 @@
 package call
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
+	"hash"
 	"strings"
+	"sync"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -45,9 +47,15 @@ func ourName(m sipgo.Message) string {
 // Proof returns the end of a call's tags, which only a server can write. It earns a message its place in queues and nothing
 // else, so 32 bits are enough.
 func Proof(key []byte, id ident.CallID) string {
-	mac := hmac.New(sha256.New, key)
-	fmt.Fprintf(mac, "tag\n%s", id)
-	return "." + hex.EncodeToString(mac.Sum(nil)[:4])
+	proof := proofOf(key, id)
+	return string(proof[:])
+}
+
+func proofOf(key []byte, id ident.CallID) (proof [9]byte) {
+	sum := keyedSum(key, "tag\n", string(id))
+	proof[0] = '.'
+	hex.Encode(proof[1:], sum[:4])
+	return proof
 }
 
 // Proved reports whether a message has a tag that a server has given out.
@@ -55,7 +63,11 @@ func Proved(key []byte, m sipgo.Message) bool {
 	ours := ourName(m)
 	id, named := leg.CallOfTag(ours)
 	dot := strings.IndexByte(ours, '.')
-	return named && dot >= 0 && strings.HasPrefix(ours[dot:], Proof(key, id))
+	if !named || dot < 0 {
+		return false
+	}
+	proof := proofOf(key, id)
+	return strings.HasPrefix(ours[dot:], string(proof[:]))
 }
 
 // Retargeted reports whether a first INVITE or its CANCEL is for another number than the one in To, however each is
@@ -68,9 +80,31 @@ func Retargeted(req *sipgo.Request) bool {
 
 func hashOf(key []byte, req *sipgo.Request, more string) ident.CallID {
 	_, theirs := leg.Tags(req)
-	mac := hmac.New(sha256.New, key)
-	fmt.Fprintf(mac, "%s\n%s\n%d%s", req.CallID().Value(), theirs, req.CSeq().SeqNo, more)
-	return ident.CallID(hex.EncodeToString(mac.Sum(nil)[:leg.CallIDLength/2]))
+	seq := sip.AppendNumber(make([]byte, 0, 16), "\n", req.CSeq().SeqNo)
+	sum := keyedSum(key, req.CallID().Value(), "\n", theirs, string(seq), more)
+	return ident.CallID(hex.EncodeToString(sum[:leg.CallIDLength/2]))
+}
+
+// hasher is an HMAC that has taken its key. A node has one key, and hashes with it for nearly every message.
+type hasher struct {
+	key, text []byte
+	mac       hash.Hash
+}
+
+var hashers sync.Pool
+
+// keyedSum returns the HMAC-SHA256 of the parts, one after another.
+func keyedSum(key []byte, parts ...string) [sha256.Size]byte {
+	h, found := hashers.Get().(*hasher)
+	if !found || !hmac.Equal(h.key, key) {
+		h = &hasher{key: bytes.Clone(key), mac: hmac.New(sha256.New, key)}
+	}
+	defer hashers.Put(h)
+	h.mac.Reset()
+	h.text = sip.Append(h.text[:0], parts...)
+	h.mac.Write(h.text)
+	h.text = h.mac.Sum(h.text[:0])
+	return [sha256.Size]byte(h.text)
 }
 
 // Opens reports whether a request starts a call.

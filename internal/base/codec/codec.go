@@ -29,17 +29,15 @@ var (
 )
 
 // Encode panics on a type that CBOR cannot hold, which is a programming error.
-func Encode(value any) []byte { return written(Append, value) }
+func Encode(value any) []byte {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	*buffer = Append((*buffer)[:0], value)
+	return bytes.Clone(*buffer)
+}
 
 // Append is Encode into the caller's buffer.
 func Append(out []byte, value any) []byte { return appendValue(append(out, Version), value) }
-
-func written(write func([]byte, any) []byte, value any) []byte {
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	*buffer = write((*buffer)[:0], value)
-	return bytes.Clone(*buffer)
-}
 
 // Decode reads what Encode wrote.
 func Decode[T any](data []byte) (T, error) {
@@ -53,8 +51,14 @@ func Decode[T any](data []byte) (T, error) {
 	return DecodePart[T](data[1:])
 }
 
-// EncodePart is for the MarshalCBOR of a type that is stored inside another, in a form of its own.
-func EncodePart(value any) ([]byte, error) { return written(appendValue, value), nil }
+// Part is a type that is stored inside another, in a form of its own. It writes that without a buffer in between.
+type Part interface {
+	cbor.Marshaler
+	AppendCBOR(out []byte) []byte
+}
+
+// AppendPart is for its AppendCBOR.
+func AppendPart(out []byte, form any) []byte { return appendValue(out, form) }
 
 // DecodePart is for its UnmarshalCBOR.
 func DecodePart[T any](data []byte) (value T, err error) {

@@ -104,7 +104,11 @@ func (l *layout) append(out []byte, p unsafe.Pointer) []byte {
 		}
 		return out
 	case marshaler:
-		return append(out, must(l.at(p).(cbor.Marshaler).MarshalCBOR())...)
+		value := l.at(p)
+		if part, is := value.(Part); is {
+			return part.AppendCBOR(out)
+		}
+		return append(out, must(value.(cbor.Marshaler).MarshalCBOR())...)
 	default:
 		return append(out, must(encoder.Marshal(l.at(p)))...)
 	}

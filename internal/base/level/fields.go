@@ -21,10 +21,12 @@ func OfField(field reflect.StructField) Level {
 // Trim returns the value without its fields above l, at any depth. The value itself is not changed.
 // It does not see a form that only a type's own MarshalCBOR makes.
 func Trim[T any](l Level, value T) T {
-	if l < Highest {
-		trimmer{l, func([]any, Level) {}}.trim(reflect.ValueOf(&value).Elem(), nil)
+	if l >= Highest {
+		return value
 	}
-	return value
+	trimmed := value // Only this copy is on the heap.
+	trimmer{l, func([]any, Level) {}}.trim(reflect.ValueOf(&trimmed).Elem(), nil)
+	return trimmed
 }
 
 // Check returns a Refusal if a field above l is set. It names the field by its path in JSON.

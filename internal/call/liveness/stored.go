@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/spare"
 	"stayline/internal/sip/txn"
 )
 
@@ -66,8 +67,18 @@ func OpenBill(goneBy, due time.Time, endGone bool) *StoredInquiry {
 	return q
 }
 
-// MarshalCBOR writes the Stored form.
-func (w *Watch) MarshalCBOR() ([]byte, error) { return codec.EncodePart(w.store()) }
+var spareStored spare.Pool[Stored]
+
+// AppendCBOR writes the Stored form.
+func (w *Watch) AppendCBOR(out []byte) []byte {
+	s := spareStored.Get()
+	defer spareStored.Put(s)
+	*s = w.store()
+	return codec.AppendPart(out, s)
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (w *Watch) MarshalCBOR() ([]byte, error) { return w.AppendCBOR(nil), nil }
 
 // UnmarshalCBOR reads it.
 func (w *Watch) UnmarshalCBOR(data []byte) error {
@@ -76,10 +87,10 @@ func (w *Watch) UnmarshalCBOR(data []byte) error {
 	return err
 }
 
-func (w *Watch) store() *Stored {
+func (w *Watch) store() Stored {
 	lost := w.lostWithBye()
 	flowedUntil, _ := w.flowedUntil()
-	s := &Stored{
+	s := Stored{
 		Seen: w.shown(), Crossed: w.crossed, Answer: w.Answer,
 		Echoed: w.echoTo(ByOptions), Options: w.stack[ByOptions].Verdict,
 		Info: echoes{w.echoTo(ByInfo), w.stack[ByInfo].Verdict}, Bye: echoes{w.echoTo(ByBye), w.stack[ByBye].Verdict},

@@ -32,10 +32,14 @@ type Message struct {
 // Recorder lasts as long as the node. Its zero value is ready, and a nil one records nothing.
 type Recorder struct {
 	mu sync.Mutex
-	// A segment is encoded messages behind their lengths. It only grows, so a reader needs no lock for its copy
-	// of the slice, and it holds no pointers for the collector to scan.
+	// A segment is encoded messages behind their lengths. It only grows while it is read, so a reader needs no lock
+	// for its copy of the slice, and it holds no pointers for the collector to scan.
 	segments [][]byte
+	readers  int // While there are none, the oldest segment becomes the newest.
 	exports  chan<- []byte
+	// Room for the message that is being recorded.
+	message Message
+	encoded []byte
 }
 
 // Record copies the message, and never blocks for long.
@@ -43,23 +47,45 @@ func (r *Recorder) Record(m Message) {
 	if r == nil {
 		return
 	}
-	encoded := codec.Encode(m)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.message = m
+	encoded := codec.Append(r.encoded[:0], &r.message)
+	r.message, r.encoded = Message{}, encoded
 	if len(r.segments) == 0 || len(r.segments[len(r.segments)-1])+4+len(encoded) > segmentSize {
-		if len(r.segments) == maxSegments {
-			r.segments = slices.Delete(r.segments, 0, 1)
-		}
-		r.segments = append(r.segments, make([]byte, 0, segmentSize))
+		r.addSegment()
 	}
 	last := &r.segments[len(r.segments)-1]
 	*last = append(binary.LittleEndian.AppendUint32(*last, uint32(len(encoded))), encoded...)
 	if r.exports != nil {
 		select {
-		case r.exports <- encoded:
+		case r.exports <- bytes.Clone(encoded):
 		default:
 			hepDropped.Inc()
 		}
+	}
+}
+
+func (r *Recorder) addSegment() {
+	var segment []byte
+	if len(r.segments) == maxSegments {
+		if r.readers == 0 {
+			segment = r.segments[0][:0]
+		}
+		r.segments = slices.Delete(r.segments, 0, 1)
+	}
+	r.segments = append(r.segments, slices.Grow(segment, segmentSize))
+}
+
+// read returns the segments, which stay as they are until done is called.
+func (r *Recorder) read() (segments [][]byte, done func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.readers++
+	return slices.Clone(r.segments), func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.readers--
 	}
 }
 
@@ -68,9 +94,8 @@ func (r *Recorder) Messages(call ident.CallID) (messages []Message) {
 	if r == nil {
 		return nil
 	}
-	r.mu.Lock()
-	segments := slices.Clone(r.segments)
-	r.mu.Unlock()
+	segments, done := r.read()
+	defer done()
 	for _, rest := range segments {
 		for len(rest) > 0 {
 			encoded := rest[4:][:binary.LittleEndian.Uint32(rest)]

@@ -136,7 +136,8 @@ func (e *Edge) NoteSent(packet sip.Packet) {
 	if status, responds := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); responds && packet.Call != "" {
 		fate := e.Queue.Responded(packet.Call, bytes.HasPrefix(status, []byte("503")), e.Now())
 		if fate == admission.Refused && bytes.HasPrefix(status, []byte("1")) {
-			e.Loop.Post(func() { e.Router.Route(peer.ToOwner{Call: packet.Call, Refused: true}) })
+			id := packet.Call
+			e.Loop.Post(func() { e.Router.Route(peer.ToOwner{Call: id, Refused: true}) })
 		}
 	}
 }

@@ -124,21 +124,24 @@ func (o *Orders) dispatch(order peer.ToHolder) bool {
 	case address.Epoch < order.AddressEpoch || address.Holder == o.Self || !o.View.Live(address.Holder):
 		return false
 	case order.Ask != nil && o.View.Blocked(order.Owner, address.Holder):
-		order.AddressEpoch = address.Epoch
 		to := address.Holder
 		if order.Owner == o.Self {
 			to = o.View.NextHop(o.Self, to)
 		}
-		o.SendPeer(to, peer.Message{ToHolder: &order})
+		o.pass(order, to, address.Epoch)
 	case order.Owner == o.Self || order.Send != nil || order.Allocate != nil || order.Flush:
 		// Another owner's Install or Remove is not passed on: it could overtake a newer one.
-		order.AddressEpoch = address.Epoch
-		o.SendPeer(address.Holder, peer.Message{ToHolder: &order})
+		o.pass(order, address.Holder, address.Epoch)
 		if order.Owner == o.Self && order.Send != nil && isInvite(*order.Send) && o.View.Leaving(order.IP) {
 			o.OnFarInvite(order.Send.Flow)
 		}
 	}
 	return true
+}
+
+func (o *Orders) pass(order peer.ToHolder, to ident.Incarnation, addressEpoch ident.Epoch) {
+	order.AddressEpoch = addressEpoch
+	o.SendPeer(to, peer.Message{ToHolder: &order})
 }
 
 func (o *Orders) obey(order peer.ToHolder) {
@@ -207,7 +210,8 @@ func (o *Orders) confirm(order peer.ToHolder, err error) {
 	spec, wait := order.Install, media.PermitTime(o.RoundTrip)
 	overlaps := o.View.Addresses[order.IP].Planned && o.Now().Sub(o.Addresses.InheritedAt(order.IP)) < media.YieldTime
 	if wait > 0 && overlaps && (spec.Breaks() != 0 || spec.Holds || spec.Track.Paused) {
-		o.Loop.After(wait, func() { o.answer(order, spec.Anchor, err) })
+		later := peer.ToHolder{Call: order.Call, Owner: order.Owner, Ticket: order.Ticket}
+		o.Loop.After(wait, func() { o.answer(later, spec.Anchor, err) })
 	} else {
 		o.answer(order, spec.Anchor, err)
 	}

@@ -70,7 +70,8 @@ func (o *Owner) sendInOrder(c *hosted, message call.Message) {
 		return (l.leg == message.Leg && (message.Repeated || l.outdatedBy(message)) || message.Leg == 0 && (l.waits() || l.unanswered != nil)) && o.mayTrail(l, ip)
 	})
 	if ahead != nil {
-		o.afterFlush(c, ahead, func() { o.sendInOrder(c, message) })
+		waiting := message // Only this copy is on the heap.
+		o.afterFlush(c, ahead, func() { o.sendInOrder(c, waiting) })
 		return
 	}
 	if message.Repeated {
@@ -141,7 +142,7 @@ func signReply(data []byte, epoch ident.Epoch) []byte {
 	if epoch == 0 || end < 0 || !bytes.HasPrefix(data, []byte("SIP/2.0 ")) && !bytes.HasPrefix(data, []byte("ACK ")) {
 		return data
 	}
-	return slices.Concat(data[:end], sip.AppendNumber(nil, "\r\nOwner-Epoch: ", epoch), data[end:])
+	return slices.Concat(data[:end], sip.AppendNumber(make([]byte, 0, 32), "\r\nOwner-Epoch: ", epoch), data[end:])
 }
 
 func (o *Owner) send(c *hosted, message call.Message) {

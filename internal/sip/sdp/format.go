@@ -40,12 +40,27 @@ func (c Codec) named(name string) bool {
 
 // role takes a name that it does not know for speech, so that any codec which both ends have passes.
 func (c Codec) role() role {
+	if c.Name == "" {
+		return usualRoles[c.Type]
+	}
+	return c.roleByName()
+}
+
+var usualRoles = func() (roles [len(usualNames)]role) {
+	for number := range roles {
+		roles[number] = Codec{Type: uint8(number)}.roleByName()
+	}
+	return roles
+}()
+
+func (c Codec) roleByName() role {
 	name, _ := c.encoding()
+	is := func(other string) bool { return strings.EqualFold(name, other) }
 	endsIn := func(end string) bool { return strings.EqualFold(name[max(0, len(name)-len(end)):], end) }
 	switch {
-	case c.named("red"), c.named("fwdred"):
+	case is("red"), is("fwdred"):
 		return wrapper
-	case slices.ContainsFunc(signals, c.named), endsIn("-event"), endsIn("fec"):
+	case slices.ContainsFunc(signals, is), endsIn("-event"), endsIn("fec"):
 		return signal
 	}
 	return speech
@@ -77,9 +92,15 @@ func (c Codec) Is(other Codec) bool {
 	if c.Type == other.Type && c.Type <= lastStatic {
 		return true // Ends spell static types in many ways, such as G729a.
 	}
+	if c.Name == "" && other.Name == "" { // No usual name has two spellings, or a packing.
+		return usualNames[c.Type] == usualNames[other.Type]
+	}
+	if c.Name == other.Name && c.Params == other.Params {
+		return true
+	}
 	name, clock := c.encoding()
-	_, otherClock := other.encoding()
-	return other.named(name) && clock == otherClock && c.packing() == other.packing()
+	otherName, otherClock := other.encoding()
+	return strings.EqualFold(name, otherName) && clock == otherClock && c.packing() == other.packing()
 }
 
 // Voice is false for the payloads that only accompany speech.

@@ -186,11 +186,13 @@ func (c *call) takeLeg(l *leg.Leg) {
 }
 
 // Anchors leaves Owner and Planned to the host.
-func (c *call) Anchors() []media.Spec {
+func (c *call) Anchors() []media.Spec { return c.AnchorsIn(make([]media.Spec, 0, len(c.Legs))) }
+
+func (c *call) AnchorsIn(room []media.Spec) []media.Spec {
 	if !c.Admitted {
 		return nil
 	}
-	specs := make([]media.Spec, 0, len(c.Legs))
+	specs := room[:0]
 	for _, l := range c.Legs {
 		if l.Audio.Anchor.IsValid() && (l.State != leg.Clearing || l.Described()) {
 			spec := l.Spec(c.far(l), c.Music)
@@ -236,7 +238,8 @@ func (c *call) Summary() cluster.CallSummary {
 		summary.AnsweredAt, summary.Direction = *r.AnsweredAt, r.Direction
 	}
 	// A takeover is planned around the first ends, so those that are talking come first.
-	legs := slices.Clone(c.Legs)
+	legs := append(make([]*leg.Leg, 0, 4), c.Legs...)
+	summary.Ends = slices.Grow(summary.Ends, len(legs))
 	slices.SortStableFunc(legs, func(a, b *leg.Leg) int { return cmp.Compare(a.State, b.State) })
 	for _, l := range legs {
 		end := cluster.End{Signal: l.Path.Flow.Local.Addr()}

@@ -324,6 +324,8 @@ type Machine interface {
 	Deadline() time.Time
 	// Anchors are the anchors that the call needs now, and those of ends that are being cleared, muted. One that has left the list is removed.
 	Anchors() []media.Spec
+	// AnchorsIn is Anchors in the caller's memory, as far as that goes.
+	AnchorsIn(room []media.Spec) []media.Spec
 	// AwaitsAnswer reports whether an end has yet to answer an offer in our 200, on which its audio may depend.
 	AwaitsAnswer() bool
 	// Uses lists the limited scopes that the call counts against, once for each use.

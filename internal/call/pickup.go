@@ -292,7 +292,7 @@ func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 			d.CallID, d.PhoneTag = l.CallID, l.RemoteTag
 			d.Caller, d.CallerName = strings.Trim(l.Local[start:], "<>"), strings.Trim(l.Local[:start], `" `)
 		}
-		dialogs = append(dialogs, d)
+		dialogs = append(slices.Grow(dialogs, len(c.Legs)-len(dialogs)), d)
 	}
 	dialogs = append(dialogs, c.wakingDialogs()...)
 	if slot, parked := c.Script.slot(); parked {

@@ -47,9 +47,7 @@ func (call *Call) code(c *coder) {
 	c.instant(&call.OpenSince)
 	list(c, &call.Uses, text)
 	list(c, &call.Absorbed, text)
-	blob(c, &call.Summary)
-	blob(c, &call.Audio)
-	blob(c, &call.Value)
+	c.blobs(&call.Summary, &call.Audio, &call.Value)
 }
 
 // Write admits a call if its Serial is 0, and otherwise saves it. The ledger sets Owner and Epoch.
@@ -139,7 +137,7 @@ func (s *State) check(w *Write, by ident.Incarnation) Refusal {
 }
 
 func (s *State) write(w *Write, by ident.Incarnation, serial ident.Serial) {
-	was, call := s.calls.get(w.ID), new(w.Call)
+	was, call := s.calls.get(w.ID), &w.Call
 	if call.Owner, call.Epoch, call.Serial = by, 1, serial; was != nil {
 		call.Epoch = was.Epoch
 	}

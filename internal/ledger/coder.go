@@ -100,6 +100,25 @@ func blob(c *coder, b *[]byte) {
 	}
 }
 
+// blobs codes several that are kept and dropped together, and reads them into one piece of memory.
+func (c *coder) blobs(all ...*[]byte) {
+	keeps, size := c.reading && !c.glancing, 0
+	for _, b := range all {
+		if keeps {
+			*b = c.take(c.length(0))
+			size += len(*b)
+		} else {
+			blob(c, b)
+		}
+	}
+	for room := make([]byte, 0, size); keeps && len(all) > 0; all = all[1:] {
+		b, start := all[0], len(room)
+		if room, *b = append(room, *b...), nil; len(room) > start {
+			*b = room[start:len(room):len(room)]
+		}
+	}
+}
+
 // instant keeps microseconds, and the zero time.
 func (c *coder) instant(t *time.Time) {
 	var micros int64

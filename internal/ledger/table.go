@@ -3,12 +3,16 @@ package ledger
 import (
 	"hash/crc32"
 	"maps"
+	"unsafe"
 )
 
 // Slots is how many parts the keys are hashed into. Snapshots keep them apart, so that more groups need no new format.
 const Slots = 256
 
-func slotOf[K ~string](key K) int { return int(crc32.ChecksumIEEE([]byte(key)) % Slots) }
+func slotOf[K ~string](key K) int {
+	text := unsafe.Slice(unsafe.StringData(string(key)), len(key)) // It is only read, and a copy would be on the heap.
+	return int(crc32.ChecksumIEEE(text) % Slots)
+}
 
 // table maps keys to values that are never changed once they are in it. A snapshot shares the slots, and the first
 // write to a shared slot copies it, so that taking one costs the applying no long pause.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -62,12 +63,15 @@ func Parse(data []byte) (message sipgo.Message, err error) {
 
 // Text returns a message in the bytes that Parse read, so that whoever parses them reads the same. Parse keeps the head in
 // sipgo's field for the source, of which nothing else makes use. Only a message that was put together is printed.
-func Text(message sipgo.Message) []byte {
+func Text(message sipgo.Message) []byte { return AppendText(nil, message) }
+
+// AppendText is Text into the caller's buffer.
+func AppendText(out []byte, message sipgo.Message) []byte {
 	head := dataOf(message).Source()
 	if head == "" {
-		return []byte(message.String())
+		return append(out, message.String()...)
 	}
-	return append(Append(make([]byte, 0, len(head)+len(blankLine)+len(message.Body())), head, blankLine), message.Body()...)
+	return append(Append(slices.Grow(out, len(head)+len(blankLine)+len(message.Body())), head, blankLine), message.Body()...)
 }
 
 func dataOf(message sipgo.Message) *sipgo.MessageData {

@@ -15,7 +15,10 @@ func URI(user, host string) string {
 	if user == "" {
 		return "sip:" + host
 	}
-	return "sip:" + userEscapes.Replace(url.QueryEscape(user)) + "@" + host
+	if escaped := url.QueryEscape(user); escaped != user {
+		user = userEscapes.Replace(escaped)
+	}
+	return "sip:" + user + "@" + host
 }
 
 // Value returns the first value of a header, or "".

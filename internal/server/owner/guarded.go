@@ -71,6 +71,10 @@ func (g *guarded) TriedAgain(message sipgo.Message, flow sip.Flow) string {
 	return get(g, func() string { return g.machine.TriedAgain(message, flow) })
 }
 
+func (g *guarded) AnchorsIn(room []media.Spec) []media.Spec {
+	return get(g, func() []media.Spec { return g.machine.AnchorsIn(room) })
+}
+
 func (g *guarded) Absorbed() []ident.CallID     { return get(g, g.machine.Absorbed) }
 func (g *guarded) Deadline() time.Time          { return get(g, g.machine.Deadline) }
 func (g *guarded) Anchors() []media.Spec        { return get(g, g.machine.Anchors) }

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"sync"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -9,6 +10,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part"
 	"stayline/internal/server/router"
+	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 
@@ -53,22 +55,12 @@ func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
 	if res, ok := received.Message.(*sipgo.Response); ok {
 		c.noteResponse(res)
 	}
-	feed := func() {
-		o.trace(c, received)
-		// A hang-up is dated by what the call knows of the fault. Other messages keep their place: one may show that its
-		// end was there, which the call would doubt after the move.
-		if tellsOfHangUp(received.Message) {
-			o.tellMoves(c)
-			c.hangUpAt = txn.Earliest(c.hangUpAt, received.At)
-		}
-		o.feed(c, received.Received())
-	}
 	taker := o.calls[c.joined]
 	switch trunk := c.machine.TriedAgain(received.Message, received.Flow); {
 	case trunk != "" && !received.Rerouted:
 		o.Router.TryAgain(message, trunk)
 	case c.machine.Claims(received.Message):
-		feed()
+		o.feedSIP(c, received)
 	case !received.Rerouted && c.busy && taker != nil && taker.machine.Claims(received.Message): // The store names it only once the join is saved.
 		rerouted := *received
 		rerouted.Rerouted = true
@@ -76,12 +68,23 @@ func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
 	case !received.Rerouted:
 		o.Router.Reroute(message, func() {
 			if o.runs(c) {
-				feed()
+				o.feedSIP(c, received)
 			} else { // The call ended or moved during the read.
 				o.Router.Route(message)
 			}
 		})
 	}
+}
+
+func (o *Owner) feedSIP(c *hosted, received *peer.SIP) {
+	o.trace(c, received)
+	// A hang-up is dated by what the call knows of the fault. Other messages keep their place: one may show that its
+	// end was there, which the call would doubt after the move.
+	if tellsOfHangUp(received.Message) {
+		o.tellMoves(c)
+		c.hangUpAt = txn.Earliest(c.hangUpAt, received.At)
+	}
+	o.feed(c, received.Received())
 }
 
 func tellsOfHangUp(m sipgo.Message) bool {
@@ -100,9 +103,14 @@ func (o *Owner) trace(c *hosted, received *peer.SIP) {
 	}
 }
 
+var traceRooms = sync.Pool{New: func() any { return new([]byte) }}
+
 func (o *Owner) flushTrace(c *hosted) {
 	for _, received := range c.untraced {
-		o.Trace(c.id, max(c.epoch, 1), received.At, received.Flow, false, received.Text())
+		room := traceRooms.Get().(*[]byte)
+		*room = sip.AppendText((*room)[:0], received.Message)
+		o.Trace(c.id, max(c.epoch, 1), received.At, received.Flow, false, *room)
+		traceRooms.Put(room)
 	}
 	c.untraced = slices.Delete(c.untraced, 0, len(c.untraced))
 }

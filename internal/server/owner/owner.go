@@ -65,7 +65,7 @@ type Config struct {
 	Serve func(request call.Request, answer func(call.Event))
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
-	// Trace sees each message of a call, on any goroutine. It may be nil.
+	// Trace sees each message of a call, on any goroutine, and must not keep its bytes. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, at time.Time, flow sip.Flow, sent bool, message []byte)
 }
 

@@ -35,6 +35,9 @@ type Timer struct {
 // Interval reads a header that has a number of seconds and parameters.
 func Interval(m sipgo.Message, name string) (seconds int, params string) {
 	digits, params, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(sip.Value(m, name), " ", "")), ";")
+	if digits == "" { // The usual case, for which ParseUint would make an error.
+		return 0, params
+	}
 	n, _ := strconv.ParseUint(digits, 10, 24) // An interval that cannot be read is none.
 	return int(n), params
 }

@@ -93,9 +93,23 @@ func holderOf(view *cluster.View, ip netip.Addr) cluster.Server {
 	return view.Servers[view.Addresses[ip].Holder]
 }
 
+func takesMix(view *cluster.View, ip netip.Addr) bool {
+	return view.Reachable(ip) && !holderOf(view, ip).MixersFull
+}
+
+// RoomForMix reports whether Place would find an address.
+func RoomForMix(view *cluster.View) bool {
+	for ip := range view.Addresses {
+		if takesMix(view, ip) {
+			return true
+		}
+	}
+	return false
+}
+
 // Place chooses the address of a new mix: the given one, else one in its site, else any. It returns none if every server's mixers are full.
 func (id MixID) Place(view *cluster.View, near netip.Addr) netip.Addr {
-	suits := func(ip netip.Addr) bool { return view.Reachable(ip) && !holderOf(view, ip).MixersFull }
+	suits := func(ip netip.Addr) bool { return takesMix(view, ip) }
 	if suits(near) {
 		return near
 	}

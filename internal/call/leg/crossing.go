@@ -41,7 +41,7 @@ func (s offers) revived(out *Outgoing, res *sipgo.Response) {
 // crossedUpdate is a browser's UPDATE whose offer waits for the end of ours, as its re-INVITE would. JsSIP hangs up at a 491.
 type crossedUpdate struct {
 	req    *sipgo.Request
-	server txn.Server
+	server *txn.Server
 	until  time.Time
 }
 
@@ -49,7 +49,7 @@ type crossedUpdate struct {
 func (u *crossedUpdate) hold(s offers, req *sipgo.Request, server txn.Server) bool {
 	waits := u.req == nil && s.State == Up && s.isBrowser() && len(req.Body()) > 0 && (s.crossed || s.Out != nil && !s.Out.replacing())
 	if waits {
-		*u = crossedUpdate{req, server, s.Now.Add(crossPatience)}
+		*u = crossedUpdate{req, new(server), s.Now.Add(crossPatience)}
 	}
 	return waits
 }
@@ -62,6 +62,6 @@ func (u *crossedUpdate) settle(s offers) {
 	if s.State == Up {
 		reply = s.updated(u.req)
 	}
-	s.Replies.give(s.Side, u.server, reply)
+	s.Replies.give(s.Side, *u.server, reply)
 	*u = crossedUpdate{}
 }

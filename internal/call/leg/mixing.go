@@ -1,8 +1,6 @@
 package leg
 
 import (
-	"net/netip"
-
 	"stayline/internal/call/coding"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
@@ -14,7 +12,7 @@ func (l *Leg) Mixable() bool { return coding.Decodable(l.Session.Codecs(), l.Aud
 
 // mayConvert reports whether the cluster can take on another conversion. Full mixers still take an emergency call's.
 func mayConvert(view *cluster.View, emergency bool) bool {
-	return emergency || media.MixID{}.Place(view, netip.Addr{}).IsValid()
+	return emergency || media.RoomForMix(view)
 }
 
 // NeedConversion reports whether two ends share no codec, and a mixer could convert between theirs.

@@ -54,7 +54,7 @@ func (o *Owner) withdrawCopies(st step) {
 		case address.Holder == o.Self:
 			o.Copies.Withdraw(spec.Anchor)
 		default:
-			o.SendPeer(address.Holder, peer.Message{Withdraw: &spec.Anchor})
+			o.SendPeer(address.Holder, peer.Message{Withdraw: new(spec.Anchor)})
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (c *hosted) findLane(match func(*lane) bool) *lane {
 
 // noteResponse finds its request by the branch.
 func (c *hosted) noteResponse(res *sipgo.Response) {
-	branch := []byte(res.Via().Params.GetOr("branch", ""))
+	branch := append(make([]byte, 0, 128), res.Via().Params.GetOr("branch", "")...)
 	for _, l := range c.lanes {
 		if bytes.Contains(l.unanswered, branch) {
 			l.unanswered = nil

@@ -28,18 +28,48 @@ func (change *Change) code(c *coder) {
 type history struct {
 	dropped     uint64
 	droppedSeen store.Revision // Of the last that was dropped.
-	changes     []Change       // Never changed in place, so a snapshot can share it.
+	// Neither list has a pointer for the collector to follow. Neither is changed in place, so a snapshot can share them.
+	changes    []packedChange
+	ids        []byte
+	droppedIDs uint64 // In bytes.
 }
 
+// packedChange is a Change whose id lies in the history's. Its bounds count the dropped bytes too.
+type packedChange struct {
+	idFrom, idTo uint64
+	head         Head
+	seen         store.Revision
+}
+
+func (h *history) idOf(change packedChange) []byte {
+	return h.ids[change.idFrom-h.droppedIDs : change.idTo-h.droppedIDs]
+}
+
+// code has the form of a list of Change.
 func (h *history) code(c *coder) {
 	number(c, &h.dropped)
 	number(c, &h.droppedSeen)
-	structs(c, &h.changes)
+	for i := range c.length(len(h.changes)) {
+		if c.reading {
+			var change Change
+			change.code(c)
+			h.add(change)
+			continue
+		}
+		change, id := h.changes[i], h.idOf(h.changes[i])
+		blob(c, &id)
+		change.head.code(c)
+		number(c, &change.seen)
+	}
 }
 
 func (h *history) add(change Change) {
-	if h.changes = append(h.changes, change); len(h.changes) > keptChanges {
-		h.dropped, h.droppedSeen, h.changes = h.dropped+1, h.changes[0].Seen, h.changes[1:]
+	from := h.droppedIDs + uint64(len(h.ids))
+	h.ids = append(h.ids, change.Call...)
+	h.changes = append(h.changes, packedChange{from, from + uint64(len(change.Call)), change.Head, change.Seen})
+	if oldest := h.changes[0]; len(h.changes) > keptChanges {
+		h.dropped, h.droppedSeen, h.changes = h.dropped+1, oldest.seen, h.changes[1:]
+		h.ids, h.droppedIDs = h.ids[oldest.idTo-h.droppedIDs:], oldest.idTo
 	}
 }
 
@@ -74,11 +104,15 @@ func (changes *Changes) code(c *coder) {
 func (q *ListChanges) answer(s *State) Changes {
 	h, first := &s.history, q.Sequence
 	if first == 0 && (h.dropped == 0 || h.droppedSeen < q.Seen) {
-		first = h.dropped + 1 + uint64(sort.Search(len(h.changes), func(i int) bool { return h.changes[i].Seen >= q.Seen }))
+		first = h.dropped + 1 + uint64(sort.Search(len(h.changes), func(i int) bool { return h.changes[i].seen >= q.Seen }))
 	}
 	if first <= h.dropped || first > h.last()+1 {
 		return Changes{Lost: true}
 	}
-	changes := h.changes[first-h.dropped-1:]
-	return Changes{First: first, Changes: changes[:min(len(changes), max(0, q.Limit))]}
+	packed := h.changes[first-h.dropped-1:]
+	changes := make([]Change, min(len(packed), max(0, q.Limit)))
+	for i := range changes {
+		changes[i] = Change{ident.CallID(h.idOf(packed[i])), packed[i].head, packed[i].seen}
+	}
+	return Changes{First: first, Changes: changes}
 }

@@ -69,3 +69,17 @@ func TestHEP(t *testing.T) {
 	}
 	checkMasked(t, chunks[15])
 }
+
+func TestNoSegmentIsReusedWhileItIsRead(t *testing.T) {
+	var r Recorder
+	r.Record(Message{Call: "first", Data: []byte(invite)})
+	segments, done := r.read()
+	defer done()
+	before := bytes.Clone(segments[0])
+	for range 2 * maxSegments * segmentSize / 60000 {
+		r.Record(Message{Call: "flood", Data: make([]byte, 60000)})
+	}
+	if !bytes.Equal(segments[0], before) {
+		t.Error("the segment has changed")
+	}
+}

@@ -77,7 +77,8 @@ type Owner struct {
 	deaf       map[deafServer]time.Time // silenced.go
 
 	calls    map[ident.CallID]*hosted
-	ready    []*hosted // The calls whose next step waits for stepTogether.
+	ready    []*hosted     // The calls whose next step waits for stepTogether.
+	together []pendingStep // Room for those steps.
 	claiming map[ident.CallID]*pendingClaim
 	// joins lists, for a call that an attended transfer needs, the call that waits for it.
 	joins   map[ident.CallID]*hosted

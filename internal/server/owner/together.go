@@ -24,25 +24,36 @@ func (o *Owner) stepTogether() {
 	o.Outages.NoticeStall()
 	ready := o.ready
 	o.ready = nil
-	var (
-		steps  []step
-		envs   []*call.Env
-		events []call.Event
-	)
+	steps := o.together[:0]
+	o.together = nil
 	shared := &sharedPorts{Trunks: o.Trunks, random: o.Rand}
 	random := rand.New(shared)
 	for _, c := range ready {
 		if c.listed = false; o.idle(c) && len(c.queue) > 0 {
-			env := o.env(c)
-			env.Rand, env.Trunks = random, shared
-			steps, envs, events = append(steps, step{call: c}), append(envs, env), append(events, c.begin(env))
+			next := pendingStep{step: step{call: c}, env: o.env(c)}
+			next.env.Rand, next.env.Trunks = random, shared
+			next.event = c.begin(next.env)
+			steps = append(steps, next)
 		}
 	}
-	o.Loop.Each(len(steps), func(i int) { steps[i] = o.step(steps[i].call, envs[i], events[i]) })
-	for _, st := range steps {
-		o.apply(st)
-		o.run(st.call)
+	o.Loop.Each(len(steps), func(i int) { steps[i].step = o.step(steps[i].call, steps[i].env, steps[i].event) })
+	for i := range steps {
+		o.apply(steps[i].step)
+		o.run(steps[i].call)
 	}
+	if clear(steps); cap(steps) <= keptTogether {
+		o.together = steps
+	}
+}
+
+// keptTogether bounds the room that stepTogether keeps. A takeover needs far more, once.
+const keptTogether = 512
+
+// pendingStep is a step with what it is to be taken from.
+type pendingStep struct {
+	step
+	env   *call.Env
+	event call.Event
 }
 
 // sharedPorts guards the two things outside its call that a step changes.

@@ -59,7 +59,7 @@ type allocation struct {
 
 func (o *Owner) syncAnchors(c *hosted, specs []media.Spec) {
 	specs = c.withFormer(specs)
-	for _, a := range slices.Clone(c.anchors) {
+	for _, a := range append(make([]*anchor, 0, 4), c.anchors...) {
 		if !slices.ContainsFunc(specs, func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor }) {
 			c.anchors = slices.DeleteFunc(c.anchors, func(other *anchor) bool { return other == a })
 			o.Orders.RemoveAnchor(c.id, c.epoch, a.spec.Anchor)

@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/level"
 	"stayline/internal/base/panics"
+	"stayline/internal/base/spare"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
@@ -56,8 +57,9 @@ func (c *hosted) begin(env *call.Env) call.Event {
 	return event
 }
 
-// step touches nothing but the call, and may run beside other calls' steps.
+// step touches nothing but the call, and may run beside other calls' steps. It uses env up.
 func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
+	defer spareEnvs.Put(env)
 	o.flushTrace(c)
 	return c.outcome(c.machine.Step(env, event), env.View.Level)
 }
@@ -67,6 +69,7 @@ func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
 func (o *Owner) stepOn(last step) step {
 	c := last.call
 	env := o.env(c)
+	defer spareEnvs.Put(env)
 	o.flushTrace(c)
 	effects := c.machine.Step(env, c.begin(env))
 	effects.Save = true
@@ -83,7 +86,8 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 	st := step{call: c, effects: effects, saves: effects.Save || effects.Txn != nil || effects.Notes != nil || effects.Record != nil || effects.Done && c.admitted()}
 	st.deadline = c.machine.Deadline()
 	if !effects.Done && (st.saves || c.admitted()) {
-		st.anchors, st.dialogs = c.machine.Anchors(), c.machine.Dialogs()
+		st.room = spareAnchors.Get()
+		st.anchors, st.dialogs = c.machine.AnchorsIn(st.room[:0]), c.machine.Dialogs()
 	}
 	if !effects.Done && st.saves {
 		st.value = c.machine.Encode(l)
@@ -98,11 +102,21 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 }
 
 func (o *Owner) env(c *hosted) *call.Env {
-	return &call.Env{
+	env := spareEnvs.Get()
+	*env = call.Env{
 		Now: o.Now(), Node: o.Name, Self: o.Self, View: o.View, Directory: o.Directory(), Rand: o.Rand, CallKey: o.CallKey,
 		Home: o.home(), TLSPort: o.TLSPort, Trunks: o.Trunks, SentAt: c.sentAt,
 	}
+	return env
 }
+
+// anchorRoom is enough for the anchors of most calls.
+type anchorRoom [2]media.Spec
+
+var (
+	spareEnvs    spare.Pool[call.Env]
+	spareAnchors spare.Pool[anchorRoom]
+)
 
 // step is a call and the effects of its last step, none of which has been carried out.
 type step struct {
@@ -111,6 +125,7 @@ type step struct {
 	saves    bool
 	help     bool // It need not wait long for its save: see package spool.
 	anchors  []media.Spec
+	room     *anchorRoom // Where they may lie, until carryOut has used them. Whoever keeps one copies it.
 	dialogs  []lamps.Dialog
 	deadline time.Time
 	// If it saves: the encoded call, and what its ownership record says of it.
@@ -146,6 +161,9 @@ func (o *Owner) carryOut(st step) {
 	if effects.Done || c.admitted() {
 		o.syncAnchors(c, st.anchors)
 	}
+	if st.room != nil {
+		spareAnchors.Put(st.room)
+	}
 	if c.sentAt = o.Now(); st.saves {
 		o.noteSaved(c)
 	}
@@ -168,12 +186,11 @@ func (o *Owner) carryOut(st step) {
 
 // ask starts the call's lookups and allocations.
 func (o *Owner) ask(c *hosted, effects call.Effects) {
-	later := func(event call.Event) { o.Loop.Post(func() { o.feed(c, event) }) }
 	for _, phone := range effects.Locate {
 		o.locate(c, phone)
 	}
 	for _, host := range effects.Resolve {
-		o.Resolve(host, func(remotes []netip.AddrPort) { later(call.Resolved{Host: host, Remotes: remotes}) })
+		o.Resolve(host, func(remotes []netip.AddrPort) { o.feedLater(c, call.Resolved{Host: host, Remotes: remotes}) })
 	}
 	for _, allocation := range effects.Allocate {
 		o.allocate(c, allocation)
@@ -188,13 +205,16 @@ func (o *Owner) ask(c *hosted, effects call.Effects) {
 		if obeyed, is := request.(call.Obeyed); is {
 			o.obeyed(c, &obeyed.Refusal)
 		} else {
-			o.Serve(request, later)
+			o.Serve(request, func(event call.Event) { o.feedLater(c, event) })
 		}
 	}
 	if effects.Join != "" {
 		o.startJoining(c, effects.Join)
 	}
 }
+
+// feedLater may be called from any goroutine.
+func (o *Owner) feedLater(c *hosted, event call.Event) { o.Loop.Post(func() { o.feed(c, event) }) }
 
 func (o *Owner) order(c *hosted, ip netip.Addr, order peer.ToHolder) peer.ToHolder {
 	order.Call, order.Owner, order.Epoch, order.IP = c.id, o.Self, c.epoch, ip

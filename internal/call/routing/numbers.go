@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/nyaruka/phonenumbers"
 	"golang.org/x/text/unicode/norm"
 
@@ -145,6 +146,20 @@ func barred(tenant directory.Tenant, number string) bool {
 	case slices.ContainsFunc(costly, starts):
 		return true
 	}
-	parsed, err := phonenumbers.Parse(number, "")
-	return err == nil && phonenumbers.GetNumberType(parsed) == phonenumbers.PREMIUM_RATE
+	return isPremium(number)
+}
+
+// premiumRates has the last answers of isPremium. A call is routed several times before it begins, and the library takes 20 µs.
+var premiumRates, _ = lru.New[string, bool](1 << 12) // It fails only without a size.
+
+func isPremium(number string) bool {
+	premium, known := premiumRates.Get(number)
+	if !known {
+		parsed, err := phonenumbers.Parse(number, "")
+		premium = err == nil && phonenumbers.GetNumberType(parsed) == phonenumbers.PREMIUM_RATE
+		if len(number) <= len("+")+maxDigits {
+			premiumRates.Add(strings.Clone(number), premium) // It may lie in a message.
+		}
+	}
+	return premium
 }

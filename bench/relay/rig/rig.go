@@ -39,6 +39,7 @@ type options struct {
 	srtp            []bool
 	contenders      []Contender
 	rounds, servers int
+	sites           int
 	across          float64
 	length          time.Duration
 	cores           int
@@ -92,6 +93,7 @@ func parseOptions(all []Contender) *options {
 	flag.IntVar(&o.cores, "cores", 12, "cores that the relays may use; the phones get the rest")
 	flag.IntVar(&o.threads, "rtpengine-threads", 0, "rtpengine's num-threads (default 4, or one for each 500 calls)")
 	flag.IntVar(&o.servers, "servers", 1, "Stayline servers")
+	flag.IntVar(&o.sites, "sites", 1, "sites that the servers name, which gives SRTP a second witness; there is no delay between them")
 	flag.Float64Var(&o.across, "across", 0, "share of calls whose ends are anchored on different servers")
 	flag.IntVar(&o.room, "room", 0, "seat the ends in rooms of this size, two for each call; the delay is then not measured")
 	flag.Parse()

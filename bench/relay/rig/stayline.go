@@ -18,6 +18,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/lease"
@@ -39,8 +40,8 @@ var (
 
 // Job is what one server's process is to carry.
 type Job struct {
-	Server, Servers int
-	Ends            []End
+	Server, Servers, Sites int
+	Ends                   []End
 }
 
 const serveVariable = "STAYLINE_BENCH_SERVE"
@@ -48,7 +49,7 @@ const serveVariable = "STAYLINE_BENCH_SERVE"
 // Spawn runs the contender's Serve in a process for each server. It is a Contender's Start.
 func (r *Run) Spawn() error {
 	for server := range r.servers {
-		job, err := json.Marshal(Job{server, len(r.servers), r.Ends})
+		job, err := json.Marshal(Job{server, len(r.servers), max(1, r.options.sites), r.Ends})
 		if err != nil {
 			return err
 		}
@@ -103,7 +104,7 @@ func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 		if err != nil {
 			return err
 		}
-		view, self := viewOf(job.Servers), ident.Incarnation(1+job.Server)
+		view, self := viewOf(job.Servers, job.Sites), ident.Incarnation(1+job.Server)
 		r, err := relay.Start(context.Background(), relay.Config{
 			SIP:         config.SIP{Port: 5060, TLSPort: 5061},
 			Incarnation: self, Endpoint: view.Servers[self].Endpoint, Gate: keeper, Media: config.Media{Engine: engine}, Interface: Interface,
@@ -137,11 +138,14 @@ func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 	}}
 }
 
-func viewOf(servers int) *cluster.View {
-	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}}
+func viewOf(servers, sites int) *cluster.View {
+	view := &cluster.View{Level: level.Highest, Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}}
 	for i := range servers {
 		view.Last++
-		view.Servers[view.Last] = cluster.Server{Incarnation: view.Last, Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ServerIP(i), 7000)}}
+		view.Servers[view.Last] = cluster.Server{
+			Incarnation: view.Last, Place: cluster.Place{Site: fmt.Sprint(i % sites)},
+			Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ServerIP(i), 7000)},
+		}
 		for _, ip := range ServiceIPs(i) {
 			view.Addresses[ip] = cluster.Address{IP: ip, Holder: view.Last, Epoch: 1}
 		}

@@ -11,6 +11,7 @@
 //	     detour, kind | to | from | call | call epoch | from epoch | to epoch | length | packet
 //
 // A wide entry is for IPv6, and so needs level 2. It has the top bit of its first byte set, and 18 bytes each for to and from.
+// A Brief has only the first byte, to, one byte of length, and its data.
 package link
 
 import (
@@ -31,6 +32,7 @@ const (
 	headerSize      = 29
 	tagSize         = 16
 	entryHeaderSize = 31
+	briefHeaderSize = 8
 	wideFlag        = 0x80
 	wideExtra       = 12 // For each address.
 
@@ -60,6 +62,8 @@ const (
 	// Voice is a mixer.Frame from the anchor From for the mixer at To's address, and Mixed is one that goes the other way. Both need level 2.
 	Voice
 	Mixed
+	// Brief is a Note in less than half the bytes. It needs level 4.
+	Brief
 )
 
 // IsSound reports whether entries of the kind are on their way between ends, and not for a relay itself.
@@ -93,15 +97,25 @@ type Entry struct {
 
 func (e *Entry) wide() bool { return e.To.Addr().Is6() || e.From.Addr().Is6() }
 
+func (e *Entry) first() byte { return byte(e.Detour)<<4 | byte(e.Kind) }
+
 func (e *Entry) size() int {
-	if e.wide() {
+	switch wide := e.wide(); {
+	case e.Kind == Brief && wide:
+		return briefHeaderSize + wideExtra + len(e.Data)
+	case e.Kind == Brief:
+		return briefHeaderSize + len(e.Data)
+	case wide:
 		return entryHeaderSize + 2*wideExtra + len(e.Data)
 	}
 	return entryHeaderSize + len(e.Data)
 }
 
 func (e *Entry) appendTo(b []byte) []byte {
-	if first := byte(e.Detour)<<4 | byte(e.Kind); e.wide() {
+	if e.Kind == Brief {
+		return e.appendBrief(b)
+	}
+	if first := e.first(); e.wide() {
 		b = appendWide(appendWide(append(b, first|wideFlag), e.To), e.From)
 	} else {
 		b = appendAddrPort(appendAddrPort(append(b, first), e.To), e.From)
@@ -114,14 +128,44 @@ func (e *Entry) appendTo(b []byte) []byte {
 	return append(b, e.Data...)
 }
 
+func (e *Entry) appendBrief(b []byte) []byte {
+	if e.wide() {
+		b = appendWide(append(b, e.first()|wideFlag), e.To)
+	} else {
+		b = appendAddrPort(append(b, e.first()), e.To)
+	}
+	return append(append(b, byte(len(e.Data))), e.Data...)
+}
+
+// readBrief returns a size of 0 if b is cut short.
+func readBrief(b []byte) (e Entry, size int) {
+	begin := briefHeaderSize + int(b[0]/wideFlag)*wideExtra
+	if len(b) < begin || len(b) < begin+int(b[begin-1]) {
+		return e, 0
+	}
+	size = begin + int(b[begin-1])
+	if e = (Entry{Kind: Brief, Detour: Detour(b[0] &^ wideFlag >> 4), To: readAddrPort(b[1:]), Data: b[begin:size:size]}); begin > briefHeaderSize {
+		e.To = readWide(b[1:])
+	}
+	return e, size
+}
+
 // appendEntries decodes a bundle's entries, which share its memory.
 func appendEntries(entries []Entry, b []byte) []Entry {
-	for len(b) >= entryHeaderSize && b[0] != 0 {
+	for len(b) > 0 && b[0] != 0 {
+		if Kind(b[0]&0x0f) == Brief {
+			e, size := readBrief(b)
+			if size == 0 {
+				break
+			}
+			entries, b = append(entries, e), b[size:]
+			continue
+		}
 		extra := int(b[0]/wideFlag) * 2 * wideExtra
-		rest := b[extra:] // Here the fields after the addresses are in their usual places.
-		if len(rest) < entryHeaderSize {
+		if len(b) < extra+entryHeaderSize {
 			break
 		}
+		rest := b[extra:] // Here the fields after the addresses are in their usual places.
 		end := entryHeaderSize + int(binary.BigEndian.Uint16(rest[29:]))
 		if end > len(rest) {
 			break

@@ -10,8 +10,11 @@ func TestEntriesOfBothFamiliesShareABundle(t *testing.T) {
 	ends := []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:10000"), netip.MustParseAddrPort("[2001:db8::1]:10002")}
 	var bundle []byte
 	var want []Entry
-	for i := range 5 {
+	for i := range 8 {
 		e := Entry{Kind: Audio, Detour: Spent, To: ends[i%2], From: ends[i/2%2], Call: 1, Epoch: 2, FromEpoch: 3, ToEpoch: 4, Data: []byte("rtp")}
+		if i > 4 {
+			e = Entry{Kind: Brief, To: e.To, Data: []byte("note")}
+		}
 		if bundle, want = e.appendTo(bundle), append(want, e); len(e.appendTo(nil)) != e.size() {
 			t.Errorf("%v has not the size %d", e, e.size())
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
@@ -39,9 +40,14 @@ type witnesses struct {
 func (r *routes) witnesses(chosen pair) witnesses {
 	all := witnesses{always: [2]link.Peer{r.peer(chosen[0]), r.peer(chosen[1])}}
 	for _, inc := range slices.Sorted(maps.Keys(r.view.Servers)) {
-		if other := r.peer(inc); other.Incarnation != 0 && !slices.Contains(chosen[:], inc) {
+		if other := r.peer(inc); other.Incarnation != 0 && inc != chosen[1] {
 			all.inTurn = append(all.inTurn, other)
 		}
+	}
+	// The last takes the heir's turn, so that the others have the same ones for all of this server's addresses.
+	if i, last := slices.Index(all.inTurn, all.always[0]), len(all.inTurn)-1; i >= 0 {
+		all.inTurn[i] = all.inTurn[last]
+		all.inTurn = all.inTurn[:last]
 	}
 	return all
 }
@@ -89,14 +95,21 @@ func (a *anchor) tellWitnesses(w *worker) {
 	note := secure.Note{End: a.srtp.name, Position: a.srtp.in.Latest()}
 	to := &w.routes.place(a.at.Addr()).witnesses
 	w.sendNote(&note, a.at, to.always[:]...)
-	if others := uint64(len(to.inTurn)); others > 0 {
+	if others := len(to.inTurn); others > 0 {
 		note.Sample = true
-		w.sendNote(&note, a.at, to.inTurn[(note.Position.Index+uint64(note.Position.RTCP))%others])
+		first, count := a.srtp.in.NextTurns(others, w.now)
+		turns := [...]link.Peer{to.inTurn[first], to.inTurn[(first+1)%others]}
+		w.sendNote(&note, a.at, turns[:count]...)
 	}
 }
 
 func (w *worker) sendNote(note *secure.Note, anchor netip.AddrPort, servers ...link.Peer) {
-	entry := link.Entry{Kind: link.Note, To: anchor, From: anchor, Data: note.Append(w.note[:0])}
+	entry := link.Entry{Kind: link.Brief, To: anchor}
+	if w.routes.view.Level >= level.Four {
+		entry.Data = note.AppendBrief(w.note[:0])
+	} else {
+		entry.Kind, entry.From, entry.Data = link.Note, anchor, note.Append(w.note[:0])
+	}
 	for _, to := range servers {
 		if to.Incarnation != 0 {
 			w.toServer(to, &entry)
@@ -119,7 +132,11 @@ func (r *Relay) notesOn(name secure.EndName) (notes []secure.Note, witnessed tim
 
 // takeNote takes one that a holder has sent, or a witness's answer.
 func (w *worker) takeNote(e *link.Entry) {
-	note, ok := secure.ReadNote(e.Data)
+	read := secure.ReadBrief
+	if e.Kind == link.Note {
+		read = secure.ReadNote
+	}
+	note, ok := read(e.Data)
 	if !ok {
 		return
 	}

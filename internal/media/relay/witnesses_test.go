@@ -2,9 +2,11 @@ package relay
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 )
@@ -21,7 +23,12 @@ type secretCall struct {
 const nearWitness, noWitness, farWitness = 1, 2, 3
 
 func newSecretCall(t *testing.T, servers int) *secretCall {
+	return newSecretCallAt(t, servers, level.Highest)
+}
+
+func newSecretCallAt(t *testing.T, servers int, at level.Level) *secretCall {
 	c := &secretCall{site: newSteppedSite(t)}
+	c.view.Level = at
 	for _, name := range append([]string{"a", "a"}, slices.Repeat([]string{"b"}, servers-2)...) {
 		inc := c.server(func(config *Config) {
 			config.Heirs = func(*cluster.View) []cluster.Heir { return []cluster.Heir{{IP: c.ip(11), To: farWitness + 1}} }
@@ -103,12 +110,14 @@ func TestNothingOfATalkingEndCanBeReplayedAtAnHeir(t *testing.T) {
 		"the whole site lost":              {[]int{0, nearWitness}, noWitness},
 		"a last server that was a witness": {[]int{0, noWitness, farWitness}, nearWitness},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newSecretCall(t, 7)
-			c.lose(fault.lost, fault.heir)
-			c.refuses(c.recorded)
-		})
+		for _, at := range []level.Level{level.Oldest, level.Highest} {
+			t.Run(fmt.Sprint(name, " at level ", at), func(t *testing.T) {
+				t.Parallel()
+				c := newSecretCallAt(t, 7, at)
+				c.lose(fault.lost, fault.heir)
+				c.refuses(c.recorded)
+			})
+		}
 	}
 }
 

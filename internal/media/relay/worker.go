@@ -211,7 +211,7 @@ func (w *worker) heed(e *link.Entry) {
 		w.answerRequest(e)
 	case link.Permit:
 		w.takePermit(e)
-	case link.Note:
+	case link.Note, link.Brief:
 		w.takeNote(e)
 	case link.Query:
 		w.answerQuery(e)

@@ -18,6 +18,7 @@ type history struct {
 	rtp, rtcp packet.Window
 	stamps    stamps
 	published uint64 // The index that was last given as the Position.
+	nextTurn  int    // See NextTurns. It is 0 before the first.
 }
 
 func (s *history) position() media.Position {

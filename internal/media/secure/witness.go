@@ -36,32 +36,69 @@ type Note struct {
 }
 
 const (
-	noteSize = 45
+	noteSize, briefFixed = 45, 21
 
 	stampsKnown, stampsErratic, isSample = 1, 2, 4
 )
 
-// Append encodes the note.
+// Append encodes the note as level 3 does.
 func (n *Note) Append(b []byte) []byte {
 	p, order := &n.Position, binary.BigEndian
 	b = order.AppendUint64(order.AppendUint64(order.AppendUint64(b, uint64(n.End)), p.Index), p.Stamps.Spent)
 	for _, word := range [...]uint32{p.Key, p.SSRC, p.RTCP, p.Stamps.Newest, p.Stamps.Floor} {
 		b = order.AppendUint32(b, word)
 	}
-	var flags byte
-	if p.Stamps.Known {
+	return append(b, n.flags())
+}
+
+func (n *Note) flags() (flags byte) {
+	if n.Position.Stamps.Known {
 		flags |= stampsKnown
 	}
-	if p.Stamps.Erratic {
+	if n.Position.Stamps.Erratic {
 		flags |= stampsErratic
 	}
 	if n.Sample {
 		flags |= isSample
 	}
-	return append(b, flags)
+	return flags
 }
 
-// ReadNote decodes one.
+// AppendBrief encodes the note for a link.Brief: the numbers that are usually small come last, as varints.
+func (n *Note) AppendBrief(b []byte) []byte {
+	p, order := &n.Position, binary.BigEndian
+	b = order.AppendUint32(order.AppendUint32(order.AppendUint64(b, uint64(n.End)), p.Key), p.SSRC)
+	b = append(order.AppendUint32(b, p.Stamps.Newest), n.flags())
+	for _, number := range [...]uint64{p.Index, uint64(p.RTCP), p.Stamps.Spent, uint64(p.Stamps.Floor)} {
+		b = binary.AppendUvarint(b, number)
+	}
+	return b
+}
+
+// ReadBrief undoes AppendBrief.
+func ReadBrief(b []byte) (_ Note, ok bool) {
+	if len(b) < briefFixed {
+		return Note{}, false
+	}
+	var numbers [4]uint64
+	for i, rest := 0, b[briefFixed:]; i < len(numbers); i++ {
+		number, size := binary.Uvarint(rest)
+		if size <= 0 {
+			return Note{}, false
+		}
+		numbers[i], rest = number, rest[size:]
+	}
+	order := binary.BigEndian
+	return Note{EndName(order.Uint64(b)), media.Position{
+		Index: numbers[0], Key: order.Uint32(b[8:]), SSRC: order.Uint32(b[12:]), RTCP: uint32(numbers[1]),
+		Stamps: media.Stamps{
+			Spent: numbers[2], Newest: order.Uint32(b[16:]), Floor: uint32(numbers[3]),
+			Known: b[20]&stampsKnown != 0, Erratic: b[20]&stampsErratic != 0,
+		},
+	}, b[20]&isSample != 0}, true
+}
+
+// ReadNote undoes Append.
 func ReadNote(b []byte) (_ Note, ok bool) {
 	if len(b) < noteSize {
 		return Note{}, false
@@ -115,6 +152,7 @@ type Witness struct {
 type witnessed struct {
 	at      time.Duration
 	streams []media.Position
+	first   [1]media.Position // Backs streams while there is one, which saves each note a miss of the cache.
 }
 
 // Keep takes a note.
@@ -128,6 +166,7 @@ func (w *Witness) Keep(note Note, now time.Duration) {
 	if end == nil {
 		if end = w.older[note.End]; end == nil {
 			end = new(witnessed)
+			end.streams = end.first[:0]
 		}
 		w.young[note.End] = end
 	}

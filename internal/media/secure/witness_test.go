@@ -12,7 +12,10 @@ func TestANoteIsReadAsItWasWritten(t *testing.T) {
 		data := note.Append(nil)
 		read, ok := ReadNote(data)
 		_, short := ReadNote(data[1:])
-		return ok && read == note && !short
+		data = note.AppendBrief(nil)
+		brief, briefOK := ReadBrief(data)
+		_, shortBrief := ReadBrief(data[:len(data)-1])
+		return ok && read == note && !short && briefOK && brief == note && !shortBrief
 	}
 	if err := quick.Check(same, nil); err != nil {
 		t.Error(err)

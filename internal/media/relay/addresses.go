@@ -44,13 +44,22 @@ func (r *Relay) Await(lapsed ident.Incarnation) {
 		return
 	}
 	r.lapsed[lapsed] = true
-	r.publishRoutes()
+	r.publishPlaces(r.heldBy(lapsed)...)
 	r.timer.after(parkTime, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.lapsed, lapsed)
-		r.publishRoutes()
+		r.publishPlaces(r.heldBy(lapsed)...)
 	})
+}
+
+func (r *Relay) heldBy(holder ident.Incarnation) (ips []netip.Addr) {
+	for ip, address := range r.view.Addresses {
+		if address.Holder == holder {
+			ips = append(ips, ip)
+		}
+	}
+	return ips
 }
 
 // Expect takes in the audio of an address that is likely to be held soon, and treats it like that of one which has
@@ -66,7 +75,7 @@ func (r *Relay) Expect(ip netip.Addr) {
 		return
 	}
 	r.tenures[ip] = tenure{since: r.now()}
-	r.publishRoutes()
+	r.publishPlaces(ip)
 	r.crew.brace()
 }
 
@@ -108,7 +117,7 @@ func (r *Relay) hold(ip netip.Addr, until clock.Boot) error {
 		return fmt.Errorf("hold %s: %w", ip, err)
 	}
 	r.tenures[ip] = tenure{held: true, since: r.now(), until: until}
-	r.publishRoutes()
+	r.publishPlaces(ip)
 	if r.view.Addresses[ip].Epoch > 1 || until != 0 {
 		r.crew.brace()
 	}

@@ -28,7 +28,7 @@ func (r *Relay) Lend(ip netip.Addr, holder, standby ident.Incarnation) {
 		}
 		r.loans[ip] = l
 		maps.DeleteFunc(r.loans, func(_ netip.Addr, l loan) bool { return l.standby == 0 })
-		r.publishRoutes()
+		r.publishPlaces(ip)
 	}
 }
 
@@ -51,7 +51,7 @@ func (r *Relay) extend(ip netip.Addr, until clock.Boot) {
 	if t := r.tenures[ip]; t.until != 0 {
 		t.until = until
 		r.tenures[ip] = t
-		r.publishTenure(ip)
+		r.publishPlaces(ip)
 	}
 }
 
@@ -63,7 +63,7 @@ func (r *Relay) StandDown(ip netip.Addr) {
 		return
 	}
 	r.tenures[ip] = tenure{since: r.now()}
-	r.publishRoutes()
+	r.publishPlaces(ip)
 	for a := range r.anchors.On(ip) {
 		r.discard(a)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 )
@@ -54,5 +55,33 @@ func TestAStandbysAudioGoesOnThroughTheFenceAndTheReopening(t *testing.T) {
 func inherit(ip netip.Addr, from, to *server) func(*cluster.View) {
 	return func(v *cluster.View) {
 		v.Addresses[ip] = cluster.Address{IP: ip, Holder: to.config.Incarnation, Epoch: 2, From: from.config.Incarnation}
+	}
+}
+
+// BenchmarkRoutesForALostSite is what a survivor's relay is told when 50 of 100 servers go.
+func BenchmarkRoutesForALostSite(b *testing.B) {
+	s, view := &site{net: [2]byte{251, 2}}, &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}}
+	for view.Last < 100 {
+		view.Last++
+		view.Servers[view.Last] = cluster.Server{Incarnation: view.Last, Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(s.ip(int(view.Last)), 7000)}}
+		for n := range byte(4) {
+			ip := netip.AddrFrom4([4]byte{127, 251, 3 + n, byte(view.Last)})
+			view.Addresses[ip] = cluster.Address{IP: ip, Holder: view.Last, Epoch: 1}
+		}
+	}
+	for b.Loop() {
+		b.StopTimer()
+		r := must(Start(b.Context(), Config{Incarnation: 1, Endpoint: view.Servers[1].Endpoint, Gate: &testGate{}, SIP: usualSIP}))
+		r.SetView(view)
+		b.StartTimer()
+		for ip, address := range view.Addresses {
+			if address.Holder > 50 {
+				r.Lend(ip, address.Holder, address.Holder-50)
+				r.Await(address.Holder)
+			}
+		}
+		b.StopTimer()
+		r.Close()
+		b.StartTimer()
 	}
 }

@@ -42,23 +42,14 @@ type routes struct {
 
 func (r *Relay) publishRoutes() {
 	next, places := &routes{self: r.config.Incarnation, view: r.view}, make(map[netip.Addr]*place, len(r.view.Addresses))
-	self := r.view.Servers[next.self]
 	before, now := cmp.Or(r.routes.Load(), &routes{}), r.now()
 	next.roundTrip, next.permitTime = time.Duration(r.prober.longest.Load()), r.permitTime()
-	for ip, address := range r.view.Addresses {
-		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(r.relayer(address))}
-		p.inherited, p.foreign = address.From != 0, !self.Draws(address)
-		p.follow(before.place(ip), next, address, now)
-		places[ip] = p
+	for ip := range r.view.Addresses {
+		places[ip] = r.placeOf(ip, before.place(ip), next, now)
 	}
-	for ip, t := range r.tenures {
-		places[ip] = cmp.Or(places[ip], &place{})
-		places[ip].tenure, next.standsIn = t, next.standsIn || t.until != 0
-		if was := before.place(ip); t.released != 0 && was != nil && was.held {
-			r.leaveKeys(ip)
-		}
-		if chosen, found := r.witnesses[ip]; found {
-			places[ip].witnesses = next.witnesses(pair{cmp.Or(t.heir, chosen[0]), chosen[1]})
+	for ip := range r.tenures {
+		if places[ip] == nil {
+			places[ip] = r.placeOf(ip, before.place(ip), next, now)
 		}
 	}
 	if next.places, next.own = engine.NewByIP(places), before.own; !before.listensAsIn(r.view, places) {
@@ -67,20 +58,43 @@ func (r *Relay) publishRoutes() {
 	r.publish(next, now)
 }
 
-// publishTenure is publishRoutes after a change of one loan's end, which each renewal brings.
-func (r *Relay) publishTenure(ip netip.Addr) {
-	next := *r.routes.Load()
-	p := *next.place(ip)
-	p.tenure, next.standsIn = r.tenures[ip], false
-	for _, t := range r.tenures {
-		next.standsIn = next.standsIn || t.until != 0
+// publishPlaces is publishRoutes after a change of some addresses' tenures or loans alone. The loss of a site brings one
+// for each of its addresses, while their calls are silent.
+func (r *Relay) publishPlaces(ips ...netip.Addr) {
+	next, now := *r.routes.Load(), r.now()
+	next.roundTrip, next.permitTime = time.Duration(r.prober.longest.Load()), r.permitTime()
+	for _, ip := range ips {
+		before := next.place(ip)
+		if before == nil {
+			r.publishRoutes()
+			return
+		}
+		next.places = next.places.With(ip, r.placeOf(ip, before, &next, now))
 	}
-	next.places = next.places.With(ip, &p)
-	r.publish(&next, r.now())
+	r.publish(&next, now)
+}
+
+func (r *Relay) placeOf(ip netip.Addr, before *place, next *routes, now time.Duration) *place {
+	p := &place{tenure: r.tenures[ip]}
+	if address, listed := r.view.Addresses[ip]; listed {
+		p.epoch, p.planned, p.confirmed, p.holder = address.Epoch, address.Planned, address.Holder == next.self, next.peer(r.relayer(address))
+		p.inherited, p.foreign = address.From != 0, !r.view.Servers[next.self].Draws(address)
+		p.follow(before, next, address, now)
+	}
+	if p.released != 0 && before != nil && before.held {
+		r.leaveKeys(ip)
+	}
+	if _, known := r.tenures[ip]; known && r.witnesses[ip] != (pair{}) {
+		p.witnesses = next.witnesses(pair{cmp.Or(p.heir, r.witnesses[ip][0]), r.witnesses[ip][1]})
+	}
+	return p
 }
 
 func (r *Relay) publish(next *routes, now time.Duration) {
-	next.made = now
+	next.made, next.standsIn = now, false
+	for _, t := range r.tenures {
+		next.standsIn = next.standsIn || t.until != 0
+	}
 	r.routes.Store(next)
 	r.changes.Add(1)
 }

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -291,6 +292,7 @@ func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addre
 		Fenced:   c.view.Fenced(r.Incarnation),
 		Findings: c.findings, Unheard: unheard,
 		LoansLeft: c.loansLeft(now), Standbys: c.standbysOf(now, r.Incarnation), Slack: c.slack,
+		Woke: c.view.Level >= level.Four && (now > c.witnessedUntil || now.Sub(c.witnessedFrom) < Cautious),
 	}}
 }
 

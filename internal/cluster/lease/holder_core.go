@@ -47,6 +47,7 @@ type HolderCore struct {
 
 	askedAt clock.Boot // Zero if never.
 	hungAt  clock.Boot // Likewise.
+	stoodAt clock.Boot // When it last woke from a stall of its own.
 
 	others  // holder_verdicts.go
 	lending // holder_loans.go
@@ -198,6 +199,9 @@ func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
 func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
 	if c.renewAt != 0 {
 		c.stalls.stood.note(now, stallsLast, now.Sub(c.renewAt))
+		if now.Sub(c.renewAt) > c.Interval() {
+			c.stoodAt = now
+		}
 	}
 	if c.holding() && now >= c.until {
 		c.state = Suspended
@@ -229,6 +233,9 @@ func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
 	if sent := c.byMajority(func(g *grantorState) clock.Boot { return g.granted }); sent > c.renewed {
 		if c.length.answered(now, now.Sub(sent)); c.renewed != 0 {
 			c.length.waited(now, now.Sub(c.renewed))
+		}
+		if c.sharedStall(now) {
+			c.length.shared()
 		}
 		c.renewed, c.retryAt = sent, now.Add(c.Interval()+c.Interval()/retries)
 	}

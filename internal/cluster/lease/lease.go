@@ -91,6 +91,8 @@ type Status struct {
 	Standbys store.Revision `cbor:"181,keyasint,omitzero" level:"2"`
 	// Slack is this grantor's part in HolderCore.Slack.
 	Slack time.Duration `cbor:"182,keyasint,omitzero" level:"2"`
+	// Woke says that the grantor has just heard no server for a while. It then reports none for Cautious, whatever its lease.
+	Woke bool `cbor:"230,keyasint,omitzero" level:"4"`
 }
 
 // Findings are what one grantor holds against incarnations at one moment. Each list is sorted.

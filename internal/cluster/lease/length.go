@@ -28,9 +28,20 @@ type length struct {
 	began         clock.Boot
 	usual         time.Duration // A moving mean of the waits.
 	recent, older peak
+	stall         stall
+	sharedAt      clock.Boot // Of the last stall that was shared; zero for never.
 	// roundTrip is the shortest recent one to a majority, and nearness by how much that falls short of Cautious.
 	roundTrip time.Duration
 	nearness  peak
+}
+
+// stall is a slow renewal with those just after it, until it is known for how long to remember them.
+type stall struct {
+	lease time.Duration // What it calls for; 0 if there is none.
+	until clock.Boot
+	// shared says that the server and the grantors stood still together. If they do so again, the grantors wait for Cautious
+	// whatever the lease, and no audio could flow anyway. So one such stall alone does not slow every takeover for minutes.
+	shared bool
 }
 
 // serve gives the number of servers. The first call starts the time in which nothing is known of the delays.
@@ -58,7 +69,8 @@ func (l *length) interval() time.Duration {
 }
 
 func (l *length) at(now clock.Boot) time.Duration {
-	lease := max(l.base(), l.recent.at(now, stretchFor), l.older.at(now, rememberFor))
+	l.settle(now)
+	lease := max(l.base(), l.stall.lease, l.recent.at(now, stretchFor), l.older.at(now, rememberFor))
 	if now.Sub(l.began) < stretchFor {
 		return max(lease, Cautious)
 	}
@@ -78,8 +90,34 @@ func (l *length) waited(now clock.Boot, wait time.Duration) {
 	// A longer wait was an outage, which no short lease would have bridged.
 	if wait < Cautious {
 		l.usual = cmp.Or(l.usual, wait)
-		l.remember(now, l.usual+4*(wait-l.usual))
+		l.noteStall(now, min(l.step(l.usual+4*(wait-l.usual)), Cautious))
 		l.usual += (wait - l.usual) / 16
+	}
+}
+
+func (l *length) noteStall(now clock.Boot, lease time.Duration) {
+	if l.settle(now); lease <= l.base() {
+		l.remember(now, lease)
+	} else if lease > l.stall.lease {
+		l.stall.lease, l.stall.until = lease, now.Add(Cautious)
+	}
+}
+
+// shared says that the stall in hand, if any, was the grantors' too.
+func (l *length) shared() { l.stall.shared = l.stall.lease != 0 }
+
+func (l *length) settle(now clock.Boot) {
+	s := l.stall
+	if s.lease == 0 || now < s.until {
+		return
+	}
+	if s.shared && (l.sharedAt == 0 || now.Sub(l.sharedAt) > rememberFor) {
+		l.recent.note(now, stretchFor, s.lease)
+	} else {
+		l.remember(now, s.lease)
+	}
+	if l.stall = (stall{}); s.shared {
+		l.sharedAt = now
 	}
 }
 

@@ -65,6 +65,17 @@ func (c *HolderCore) Slack() time.Duration {
 	return time.Duration(c.byMajority(func(g *grantorState) clock.Boot { return clock.Boot(g.last.Slack) }))
 }
 
+// sharedStall reports whether the holder has just stood still together with a majority of the grantors.
+func (c *HolderCore) sharedStall(now clock.Boot) bool {
+	woke := 0
+	for i := range c.grantors {
+		if s := &c.grantors[i].last; s.Woke && now.Sub(s.Echo) < Cautious {
+			woke++
+		}
+	}
+	return woke >= c.majority() && now.Sub(c.stoodAt) < Cautious
+}
+
 // weighStalls follows each change of the servers, or of what one tells.
 func (c *GrantorCore) weighStalls() {
 	c.slack = max(starvesFactor*c.common(0, starved), standsFactor*c.common(0, stood))

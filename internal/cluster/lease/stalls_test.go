@@ -1,10 +1,16 @@
 package lease
 
 import (
+	"flag"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
 )
+
+var stallSeeds = flag.Int("stalls", 5, "how many seeds TestForgettingASharedStallCostsNoTakeover tries")
 
 func newStallingBench(t *testing.T) *bench {
 	b := newBench(t, 8, 5, Default)
@@ -111,5 +117,80 @@ func TestALargeClusterRenewsLessOftenWhileStarvationIsCommon(t *testing.T) {
 	b.run(time.Second)
 	if b.expectServing(); holder.Interval() != 2*calm {
 		t.Errorf("it renews every %v, and did every %v", holder.Interval(), calm)
+	}
+}
+
+func newBenchAt(t *testing.T, at level.Level) *bench {
+	b := newStallingBench(t)
+	b.change(func(v *cluster.View) { v.Level = at })
+	b.run(step)
+	return b
+}
+
+func (b *bench) expectLeases(when string, short bool) {
+	b.t.Helper()
+	for _, m := range b.machines {
+		if lease := m.holder.Lease(b.now); (lease == Default) != short || !b.view.Live(m.holder.self) {
+			b.t.Fatalf("%s: %s has a lease of %v, and is live: %t", when, m.name(), lease, b.view.Live(m.holder.self))
+		}
+	}
+}
+
+func TestOneSharedStallIsForgottenInSecondsAndASecondIsNot(t *testing.T) {
+	for seed := range uint64(8) {
+		r, b := rand.New(rand.NewPCG(seed, 0)), newBenchAt(t, level.Highest)
+		b.run(time.Duration(seed) * step) // At each point between two renewals.
+		stall := time.Duration(40+10*seed) * step
+		b.stallAll(r, stall, 0, 8*step)
+		b.run(stretchFor + time.Second)
+		b.expectLeases("after one stall", true)
+		b.stallAll(r, stall, 0, 8*step)
+		b.run(stretchFor + time.Second)
+		b.expectLeases("after two", false)
+	}
+}
+
+func TestADeathAfterASharedStallIsReportedAsSoonAsAny(t *testing.T) {
+	b := newBenchAt(t, level.Highest)
+	b.stallAll(rand.New(rand.NewPCG(1, 0)), 90*step, 0, 0)
+	b.run(stretchFor + time.Second)
+	b.freeze(true, 7)
+	b.expectQuiet(Default+overhead, 0, 7)
+}
+
+// Here a short lease would cost a takeover, or a lapse of a server that could have relayed.
+func TestAStallThatServerAndGrantorsDidNotShareIsRemembered(t *testing.T) {
+	for name, stalled := range map[string][]int{"the server": {7}, "a minority with it": {0, 1, 7}, "the grantors": {0, 1, 2, 3, 4}} {
+		b := newBenchAt(t, level.Highest)
+		b.storeHangs = true
+		b.freeze(true, stalled...)
+		b.run(60 * step)
+		b.freeze(false, stalled...)
+		if b.run(2 * stretchFor); b.machines[7].holder.Lease(b.now) != Cautious {
+			t.Errorf("%s: a lease of %v", name, b.machines[7].holder.Lease(b.now))
+		}
+	}
+}
+
+// Level 3 remembers every stall, and so is the measure.
+func TestForgettingASharedStallCostsNoTakeover(t *testing.T) {
+	var fenced [2]int
+	for seed := range uint64(*stallSeeds) {
+		for i, at := range []level.Level{level.Three, level.Four} {
+			r, b := rand.New(rand.NewPCG(seed, 0)), newBenchAt(t, at)
+			for range 2 {
+				stall := time.Duration(40+r.IntN(200)) * step
+				b.stallAll(r, stall, time.Duration(r.IntN(16))*step, time.Duration(r.Int64N(int64(stall/2))))
+				b.run(stretchFor + time.Second)
+			}
+			for _, server := range b.view.Servers {
+				if server.Fenced {
+					fenced[i]++
+				}
+			}
+		}
+	}
+	if t.Logf("%d false takeovers with every stall remembered, and %d with one forgotten", fenced[0], fenced[1]); fenced[1] > fenced[0] {
+		t.Fail()
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"stayline/internal/cluster/lease"
 	"stayline/internal/ledger"
 	"stayline/internal/server/part"
-	"stayline/internal/server/plan"
 )
 
 const (
@@ -49,17 +48,16 @@ func (t *Takeover) IsReported(inc ident.Incarnation) bool {
 	return t.Now().Sub(t.reported[inc].at) < reportLifetime && !t.reported[inc].asked
 }
 
-// planWithout returns the plan that follows if a server is fenced with all the others that are suspected or reported, as
-// when a rack or a site is lost.
-func (t *Takeover) planWithout(inc ident.Incarnation) *plan.Plan {
+// lostWith returns a server and all the others that are suspected or reported, as when a rack or a site is lost.
+func (t *Takeover) lostWith(inc ident.Incarnation) []ident.Incarnation {
 	lost := []ident.Incarnation{inc}
 	for other, ahead := range t.ahead {
 		// A suspicion comes half a lease before its report, and a fence a write after that, or an election.
-		if t.View.Live(other) && (t.Now().Sub(ahead.askedAt) < t.Allow(t.Lease, part.WriteTrips) || t.Now().Sub(t.reported[other].at) < reportLifetime) {
+		if other != inc && t.View.Live(other) && (t.Now().Sub(ahead.askedAt) < t.Allow(t.Lease, part.WriteTrips) || t.Now().Sub(t.reported[other].at) < reportLifetime) {
 			lost = append(lost, other)
 		}
 	}
-	return t.Plan.Without(lost...)
+	return lost
 }
 
 // fenceOf returns the server's entry as its fence is to leave it.
@@ -68,7 +66,7 @@ func (t *Takeover) fenceOf(inc ident.Incarnation) cluster.Server {
 	if report := t.reported[inc]; report.unheard > 0 {
 		server.HeardAt = report.at.Add(-report.unheard)
 	}
-	server.Heirs, server.Asked = t.withLoans(inc, t.planWithout(inc).Heirs(inc)), t.reported[inc].asked
+	server.Heirs, server.Asked = t.withLoans(inc, t.Plan.Without(t.lostWith(inc)...).Heirs(inc)), t.reported[inc].asked
 	return server
 }
 

@@ -14,6 +14,9 @@ import (
 // AheadLifetime outlasts the wait from a suspicion to its fence.
 const AheadLifetime = lease.Max
 
+// fewLost is the most suspects for which it is worth making plans. A site's come one by one, and each would outdate the last plan.
+const fewLost = 2
+
 // listAhead is a suspected server's share of calls, read while its lease runs out so that the audio need not wait for it.
 type listAhead struct {
 	via     []netip.Addr
@@ -29,8 +32,7 @@ func (t *Takeover) Suspected(inc ident.Incarnation) {
 }
 
 func (t *Takeover) listAhead(inc ident.Incarnation) {
-	// The other suspects may or may not go with it.
-	via := slices.Concat(t.Plan.Without(inc).Share(t.Self), t.planWithout(inc).Share(t.Self))
+	via := t.likelyShare(inc)
 	slices.SortFunc(via, netip.Addr.Compare)
 	ahead := &listAhead{via: slices.Compact(via), askedAt: t.Now()}
 	t.ahead[inc] = ahead
@@ -40,6 +42,34 @@ func (t *Takeover) listAhead(inc ident.Incarnation) {
 		}
 		t.Reconcile()
 	})
+}
+
+// likelyShare returns the addresses by which a suspect's calls may come to this server. The other suspects may or may not
+// go with it. A wrong guess costs a second list after the fence.
+func (t *Takeover) likelyShare(inc ident.Incarnation) []netip.Addr {
+	lost := t.lostWith(inc)
+	if len(lost) > fewLost {
+		if ips, enough := t.standingBy(lost); enough {
+			return append(t.Plan.Share(t.Self), ips...)
+		}
+	}
+	return slices.Concat(t.Plan.Without(inc).Share(t.Self), t.Plan.Without(lost...).Share(t.Self))
+}
+
+// standingBy returns the addresses of which this server is a standby. It can inherit no others if each address of the lost
+// servers has a standby left, which enough says.
+func (t *Takeover) standingBy(lost []ident.Incarnation) (ips []netip.Addr, enough bool) {
+	isLeft := func(server ident.Incarnation) bool { return t.View.Live(server) && !slices.Contains(lost, server) }
+	for ip, address := range t.View.Addresses {
+		standbys := t.View.StandbysFor(address)
+		if slices.Contains(lost, address.Holder) && !slices.ContainsFunc(standbys, isLeft) {
+			return nil, false
+		}
+		if slices.Contains(standbys, t.Self) {
+			ips = append(ips, ip)
+		}
+	}
+	return ips, true
 }
 
 func (t *Takeover) listingAhead(inc ident.Incarnation) bool {

@@ -6,7 +6,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/spare"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/path"
@@ -30,13 +29,10 @@ type step struct {
 	released []string
 }
 
-// spareSteps has those that Step is done with. No part of a call, and no effect, may point to a step.
-var spareSteps spare.Pool[step]
-
 func (c *call) newStep(env *Env) *step {
-	s := spareSteps.Get()
-	s.call, s.env = c, env
-	s.Now, s.Backlog, s.View, s.Directory, s.Rand, s.Home, s.Trunks = env.Now, env.Backlog, env.View, env.Directory, env.Rand, env.Home, env.Trunks
+	s := &step{call: c, env: env, Turn: leg.Turn{
+		Now: env.Now, Backlog: env.Backlog, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
+	}}
 	s.Call = bridge{s}
 	s.hideNamesakes()
 	return s
@@ -138,7 +134,6 @@ func (c *call) Step(env *Env, event Event) Effects {
 	if _, report := event.(Reported); report && out.Deferrable && s.OnlyWitnessed() {
 		out.SaveAside = c.AwaitsAnswer()
 	}
-	spareSteps.Put(s)
 	return out
 }
 

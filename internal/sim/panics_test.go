@@ -48,7 +48,7 @@ func (s *stage) expectEnded(caller, callee *end) {
 }
 
 func TestPlantedPanicEndsOnlyItsCall(t *testing.T) {
-	tellEach(t, Plan{}, []string{"once", "Step", "Deadline", "Anchors", "Summary", "Encode", "Claims", "Absorbed"}, func(s *stage, where string) {
+	tellEach(t, Plan{}, []string{"once", "Step", "Deadline", "AnchorsIn", "Summary", "Encode", "Claims", "Absorbed"}, func(s *stage, where string) {
 		defer unplant()
 		other, othersCallee := s.call(s.carol, outside, s.carrier)
 		caller, callee := s.call(s.alice, bob, s.bob)

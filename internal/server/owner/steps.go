@@ -57,9 +57,8 @@ func (c *hosted) begin(env *call.Env) call.Event {
 	return event
 }
 
-// step touches nothing but the call, and may run beside other calls' steps. It uses env up.
+// step touches nothing but the call, and may run beside other calls' steps.
 func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
-	defer spareEnvs.Put(env)
 	o.flushTrace(c)
 	return c.outcome(c.machine.Step(env, event), env.View.Level)
 }
@@ -69,7 +68,6 @@ func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
 func (o *Owner) stepOn(last step) step {
 	c := last.call
 	env := o.env(c)
-	defer spareEnvs.Put(env)
 	o.flushTrace(c)
 	effects := c.machine.Step(env, c.begin(env))
 	effects.Save = true
@@ -102,21 +100,16 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 }
 
 func (o *Owner) env(c *hosted) *call.Env {
-	env := spareEnvs.Get()
-	*env = call.Env{
+	return &call.Env{
 		Now: o.Now(), Node: o.Name, Self: o.Self, View: o.View, Directory: o.Directory(), Rand: o.Rand, CallKey: o.CallKey,
 		Home: o.home(), TLSPort: o.TLSPort, Trunks: o.Trunks, SentAt: c.sentAt,
 	}
-	return env
 }
 
 // anchorRoom is enough for the anchors of most calls.
 type anchorRoom [2]media.Spec
 
-var (
-	spareEnvs    spare.Pool[call.Env]
-	spareAnchors spare.Pool[anchorRoom]
-)
+var spareAnchors spare.Pool[anchorRoom]
 
 // step is a call and the effects of its last step, none of which has been carried out.
 type step struct {

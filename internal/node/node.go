@@ -118,6 +118,7 @@ func runOnce(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *s
 	group, ctx := errgroup.WithContext(ctx)
 	if cfg.Server {
 		group.Go(func() error { return n.page.Tick(ctx) })
+		group.Go(func() error { n.tryKernel(ctx); return nil })
 	}
 	group.Go(func() error { return n.run(ctx, group) })
 	group.Go(func() error {

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/cluster/bgp"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/operation/trial"
 )
 
 const (
@@ -40,6 +41,15 @@ func (n *node) checkGate() error {
 		n.log.Warn("running without the kernel's gate: a process that freezes just before a send may send once after its lease", "reason", missing)
 	}
 	return nil
+}
+
+// tryKernel only logs what it finds: a server that lacks one of these still carries calls, and an upgrade must not stop it.
+func (n *node) tryKernel(ctx context.Context) {
+	for _, result := range trial.Run(ctx, n.cfg) {
+		if result.Outcome >= trial.Doubtful && ctx.Err() == nil {
+			n.log.Warn("a trial of the kernel did not pass", "trial", result.Name, "problem", result.Message)
+		}
+	}
 }
 
 // serve runs one incarnation after another.

@@ -60,6 +60,7 @@ func Examine(ctx context.Context, configFile string, node config.Node, client *a
 	e.roundTrips(ctx, e.nodes(ctx, client))
 	if node.Server {
 		e.kernelGate(free)
+		e.trials(ctx)
 		e.addresses()
 		e.segment()
 		e.certificate()

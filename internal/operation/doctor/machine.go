@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/trial"
 )
 
 const (
@@ -123,5 +125,12 @@ func (e *exam) kernelGate(portsFree bool) {
 		e.note(Failure, check, "%v; the packaged unit grants the capability, and `kernel_gate: optional` does without", missing)
 	default:
 		e.note(Warning, check, "%v; a frozen process could send a last batch of packets after its lease", missing)
+	}
+}
+
+func (e *exam) trials(ctx context.Context) {
+	levels := map[trial.Outcome]Level{trial.Passed: OK, trial.Forbidden: Warning, trial.Doubtful: Warning, trial.Failed: Failure}
+	for _, result := range trial.Run(ctx, e.node) {
+		e.note(levels[result.Outcome], result.Name, "%s", result.Message)
 	}
 }

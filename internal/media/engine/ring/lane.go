@@ -46,9 +46,12 @@ func newLane(e *Engine) (*lane, error) {
 }
 
 // passOnlyAudio keeps what is not UDP for an audio port from filling the ring, and from waking its thread.
+// That includes the frames which leave: Linux 6.1 accepts shareArrivals's flag against those, and ignores it.
 func passOnlyAudio(fd int, c Config) error {
 	const network = 1<<32 - 0x100000 // SKF_NET_OFF
 	return setFilter(fd,
+		bpf.LoadExtension{Num: bpf.ExtType},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.PACKET_OUTGOING, SkipTrue: 13},
 		bpf.LoadExtension{Num: bpf.ExtProto},
 		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IP, SkipFalse: 3},
 		bpf.LoadConstant{Dst: bpf.RegX, Val: ipSize},

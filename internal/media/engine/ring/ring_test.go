@@ -95,6 +95,28 @@ func TestOnlyAudioWakesALane(t *testing.T) {
 	}
 }
 
+// Linux 6.1 ignores PACKET_FANOUT_FLAG_IGNORE_OUTGOING, as a socket outside the lanes' group does everywhere.
+func TestALaneTakesNoFrameThatLeaves(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	near, far := nettest.Wire(t, "near", "far")
+	anchor := netip.MustParseAddrPort("198.18.0.11:20000")
+	e := start(t, "near", 1, anchor)
+	alone, err := newLane(e)
+	nettest.Must(t, err)
+	defer alone.close()
+	nettest.Must(t, alone.attach(unix.PACKET_RX_RING))
+	if sent := e.outlets[0].send([][]byte{numbered(near, far, anchor, 1, 4)}, func() bool { return true }); sent != 1 {
+		t.Fatal("the frame did not leave")
+	}
+	for _, l := range []*lane{e.lanes[0], alone} {
+		if _, empty := l.Receive(); !empty {
+			t.Errorf("the frame took a slot; in the group: %v", l != alone)
+		}
+	}
+}
+
 func start(t *testing.T, link string, lanes int, anchor netip.AddrPort) *Engine {
 	e, err := New(Config{
 		Interface: link, FirstPort: anchor.Port(), LastPort: anchor.Port() + 1, Lanes: lanes,

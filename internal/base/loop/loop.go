@@ -40,9 +40,7 @@ type Real struct {
 	waiting, urgent *queue.Queue[func()]
 	wake            func() // Tells the loop that something waits.
 	turns           *Turns // Nil for a loop that always runs at once.
-	// timers are those that have not run. Each keeps all that its function reaches in memory, for hours if it
-	// bounds a call, so the loop gets rid of them as it ends. Only the loop's goroutine uses the map.
-	timers map[*time.Timer]struct{}
+	timers          timers
 	// running numbers the function that the loop is in, and is 0 while it is idle. seen and looks are Look's.
 	running atomic.Uint64
 	seen    uint64
@@ -56,7 +54,7 @@ type Real struct {
 
 // New returns a loop that runs nothing until Run is called.
 func New() *Real {
-	l := &Real{waiting: queue.New[func()](), urgent: queue.New[func()](), timers: map[*time.Timer]struct{}{}, crew: newCrew()}
+	l := &Real{waiting: queue.New[func()](), urgent: queue.New[func()](), timers: newTimers(), crew: newCrew()}
 	l.wake = l.waiting.Wake
 	return l
 }
@@ -91,22 +89,7 @@ func (l *Real) Offer(f func(), limit int) bool {
 }
 
 // After implements Loop.
-func (l *Real) After(d time.Duration, f func()) func() {
-	var timer *time.Timer
-	timer = time.AfterFunc(d, func() {
-		l.Post(func() {
-			if _, pending := l.timers[timer]; pending {
-				delete(l.timers, timer)
-				f()
-			}
-		})
-	})
-	l.timers[timer] = struct{}{}
-	return func() {
-		delete(l.timers, timer)
-		timer.Stop()
-	}
-}
+func (l *Real) After(d time.Duration, f func()) func() { return l.timers.add(d, f) }
 
 // Look returns how many earlier looks found the loop in the function that it is in now. It is for one goroutine.
 func (l *Real) Look() int {
@@ -125,17 +108,13 @@ func (l *Real) Run(ctx context.Context) {
 	}
 	for batch := []func(){}; ctx.Err() == nil; {
 		l.await(ctx)
-		for batch = l.waiting.Take(batch); len(batch) > 0 && ctx.Err() == nil; batch = l.waiting.Take(batch) {
+		for batch = l.take(batch); len(batch) > 0 && ctx.Err() == nil; batch = l.take(batch) {
 			l.runBatch(ctx, batch)
 		}
 		l.turns.end()
 		l.running.Store(0)
 	}
-	for timer := range l.timers {
-		// Stop alone would leave it in the runtime's heap, with its function, until that is next tidied.
-		timer.Reset(0)
-	}
-	clear(l.timers)
+	l.timers.drop()
 	l.waiting.Close()
 	l.urgent.Close()
 	helpers.Wait() // Deferred, it would turn a panic into a hang.
@@ -143,16 +122,21 @@ func (l *Real) Run(ctx context.Context) {
 
 // await returns when a turn is to begin. What is hurried does not wait for that.
 func (l *Real) await(ctx context.Context) {
-	posted, begin, beat := l.waiting.Ready(), (<-chan struct{})(nil), (<-chan time.Time)(nil)
+	var (
+		posted, begin <-chan struct{}
+		alarm         <-chan time.Time
+	)
 	if l.turns.Busy() {
-		posted, begin, beat = nil, l.turns.begin, l.turns.ownBeat()
+		begin, alarm = l.turns.begin, l.turns.ownBeat()
+	} else {
+		posted, alarm = l.waiting.Ready(), l.timers.ringing()
 	}
 	for {
 		select {
 		case <-ctx.Done():
 		case <-posted:
 		case <-begin:
-		case <-beat:
+		case <-alarm:
 		case <-l.urgent.Ready():
 			if l.runUrgent(ctx); posted == nil && l.turns.Busy() {
 				l.running.Store(0)
@@ -161,6 +145,12 @@ func (l *Real) await(ctx context.Context) {
 		}
 		return
 	}
+}
+
+// take puts a timer after all that was posted before it was due, such as the answer that it waits for.
+func (l *Real) take(spare []func()) []func() {
+	now := l.timers.now()
+	return l.timers.appendDue(l.waiting.Take(spare), now)
 }
 
 func (l *Real) runBatch(ctx context.Context, batch []func()) {

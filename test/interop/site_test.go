@@ -99,6 +99,7 @@ func newSiteOn(t *testing.T, mode config.AddressMode, layout network.Config, set
 		}
 		if mode == config.ModeARP {
 			node.Addresses.Interface = network.Interface
+			node.Addresses.FlapWindow = time.Second // The tests strike one server again and again, and wait for its address to return.
 		}
 	}
 	siptest.WriteCertificate(t, s.certificate(), nodes[0].SIP.TLSKey, names...)

@@ -2,7 +2,9 @@ package holder
 
 import (
 	"testing"
+	"time"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
@@ -27,6 +29,43 @@ func TestAServerThatWasCutOffGetsItsAddressBackOnlyWhenSteadyThoughNoOtherIs(t *
 			t.Errorf("cut off: %t; it goes home on probation: %t", ends.Silent(), atOnce)
 		} else if !atOnce && !goesTo(cluster.Server{Incarnation: 9, Standing: cluster.Steady}) {
 			t.Error("it does not go home to a steady server")
+		}
+	}
+}
+
+func TestAnAddressThatFaultsKeepMovingRestsBeforeItGoesHome(t *testing.T) {
+	const home ident.Incarnation = 9
+	for _, mode := range []config.AddressMode{config.ModeARP, config.ModeBGP} {
+		m := newMover()
+		m.addresses.Move = config.Addresses{Mode: mode}.Move()
+		move := func(to ident.Incarnation, planned bool) {
+			view := *m.View
+			address := view.Addresses[m.ip]
+			address.Home, address.Holder, address.Planned, address.Epoch = "home", to, planned, address.Epoch+1
+			view.Addresses[m.ip] = address
+			view.Servers = map[ident.Incarnation]cluster.Server{
+				m.Self: {Incarnation: m.Self, Name: "self", Standing: cluster.Steady},
+				home:   {Incarnation: home, Name: "home", Standing: cluster.Steady},
+			}
+			m.SetView(&view)
+			m.NoteView()
+		}
+		goesHomeAfter := func(wait time.Duration) bool {
+			m.loop.Advance(wait)
+			clear(m.departures)
+			m.SendHome(false)
+			return len(m.departures) > 0
+		}
+		move(home, true) // The first view that it sees.
+		if move(m.Self, false); !goesHomeAfter(5 * time.Second) {
+			t.Errorf("%s: it stays after one fault", mode)
+		}
+		move(home, true)
+		if move(m.Self, false); goesHomeAfter(170*time.Second) != (mode == config.ModeBGP) {
+			t.Errorf("%s: after two faults it takes the wrong way", mode)
+		}
+		if !goesHomeAfter(6 * time.Second) {
+			t.Errorf("%s: it stays when the first fault is three minutes old", mode)
 		}
 	}
 }

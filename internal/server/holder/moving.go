@@ -33,6 +33,7 @@ type Mover struct {
 
 	departures map[netip.Addr]*departure
 	sentHomeAt time.Time
+	flaps      flaps
 	// wereCutOff are the nodes whose ends fell silent, and that have not been steady since.
 	wereCutOff map[ident.NodeName]bool
 	// invites are the unanswered ones. Many phones give one up if a move cuts its flow, so such a move waits for a lull.
@@ -49,12 +50,13 @@ type departure struct {
 func NewMover(addresses *Addresses, connections Connections) *Mover {
 	return &Mover{
 		Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]openInvite{},
-		wereCutOff: map[ident.NodeName]bool{}, lateOffers: map[callAt]lateOffer{},
+		wereCutOff: map[ident.NodeName]bool{}, lateOffers: map[callAt]lateOffer{}, flaps: flaps{},
 	}
 }
 
 // NoteView must be given each view, since a node's next incarnation does not say that the last was cut off.
 func (m *Mover) NoteView() {
+	m.flaps.note(m.View, m.Now())
 	for _, server := range m.View.SortedServers() {
 		if server.Ends.Silent() {
 			m.wereCutOff[server.Name] = true
@@ -75,7 +77,11 @@ func (m *Mover) SendHome(keepWorking bool) {
 		}
 		return inc
 	}
-	if m.MoveOne(home, func(ip netip.Addr) bool { return !keepWorking && m.Now().Sub(m.sentHomeAt) >= moveEvery && m.Lull(ip) }) {
+	ready := func(ip netip.Addr) bool {
+		rests := m.flaps.mustRest(m.View.Addresses[ip], m.Now().Add(-m.addresses.Move.FlapWindow))
+		return !keepWorking && m.Now().Sub(m.sentHomeAt) >= moveEvery && !rests && m.Lull(ip)
+	}
+	if m.MoveOne(home, ready) {
 		m.sentHomeAt = m.Now()
 	}
 }

@@ -51,6 +51,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [far-backups](far-backups.md): Keeping the backups of connections in another site.
 - [new-calls-between-sites](new-calls-between-sites.md): The round trips from dialling to ringing, and what slows new calls after a loss.
 - [far-moves](far-moves.md): Shortening the gap of a drain between distant sites.
+- [switches-and-clouds](switches-and-clouds.md): Limits on ARP and on moves, DSCP, S3's credentials and mobiles that sleep for days.
 
 ## The store
 

@@ -128,6 +128,7 @@ func (t *Transport) prepareUDP(fd int) error {
 }
 
 func (t *Transport) prepare(fd int) error {
+	rawconn.MarkSignalling(fd)
 	return errors.Join(
 		t.cfg.Gate.Mark(uintptr(fd)),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),

@@ -15,18 +15,21 @@ import (
 
 func TestWhichRequestsFromOnePortAreOnePhones(t *testing.T) {
 	// Each step is a REGISTER, as "EXTENSION@TENANT VIA AGENT", or a takeover.
-	for name, c := range map[string]struct{ steps, want string }{
-		"another tenant's phone uses STUN":     {"100@acme private A, 500@beta public A", "500"},
-		"the first phone used STUN":            {"100@acme public A, 500@beta private A", "500"},
-		"an heir meets the next phone":         {"100@acme private A, takeover, 500@beta public A", "500"},
-		"a colleague's other model uses STUN":  {"100@acme private A, 101@acme public B", "101"},
-		"one line of two uses STUN":            {"100@acme private A, 101@acme public A, takeover", "100 101"},
-		"a line learns its public address":     {"100@acme private A, 500@beta private A, 100@acme public A, takeover", "100 500"},
-		"each line learns it in turn":          {"100@acme private A, 100@acme public A, 500@beta private A, 500@beta public A", "100 500"},
-		"a proxy has phones of several makers": {"100@acme public A, 500@beta public B, takeover", "100 500"},
+	for name, c := range map[string]struct {
+		steps, want string
+		inquiries   int
+	}{
+		"another tenant's phone uses STUN":     {"100@acme private A, 500@beta public A", "500", 0},
+		"the first phone used STUN":            {"100@acme public A, 500@beta private A", "500", 1},
+		"an heir meets the next phone":         {"100@acme private A, takeover, 500@beta public A", "500", 0},
+		"a colleague's other model uses STUN":  {"100@acme private A, 101@acme public B", "101", 0},
+		"one line of two uses STUN":            {"100@acme private A, 101@acme public A, takeover", "100 101", 0},
+		"a line learns its public address":     {"100@acme private A, 500@beta private A, 100@acme public A, takeover", "100 500", 0},
+		"each line learns it in turn":          {"100@acme private A, 100@acme public A, 500@beta private A, 500@beta public A", "100 500", 0},
+		"a proxy has phones of several makers": {"100@acme public A, 500@beta public B, takeover", "100 500", 0},
 	} {
 		w := newWorld(t)
-		w.sharesPorts = true
+		inquiries := 0
 		public, lines := phoneAt(x, 4000).Flow, map[string]*siptest.Phone{}
 		for step := range strings.SplitSeq(c.steps, ", ") {
 			if step == "takeover" {
@@ -49,9 +52,13 @@ func TestWhichRequestsFromOnePortAreOnePhones(t *testing.T) {
 				request := p.Register("Contact: <sip:"+p.Extension+"@10.0.0.8>", "User-Agent: "+fields[2])
 				w.holders[x].Handle(siptest.Parse[*sipgo.Request](t, request), public)
 				w.Advance(10 * storeDelay)
+				inquiries += w.takeInquiries(public)
 				p.Learn(w.answer())
 			}
 			w.Advance(2 * time.Second)
+		}
+		if inquiries != c.inquiries {
+			t.Errorf("%s: it asked %d times who has the port, not %d", name, inquiries, c.inquiries)
 		}
 		w.Advance(3 * time.Second)
 		bindings, _, err := registrar.List(t.Context(), w.Log, registrar.Filter{})

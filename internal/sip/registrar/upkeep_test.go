@@ -157,7 +157,7 @@ func TestBindingsAtARetiredAddressAreRemoved(t *testing.T) {
 
 func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
 	w := newWorld(t)
-	w.sharesPorts = true
+	inquiries := 0
 	public := phoneAt(x, 4000).Flow
 	register := func(extension, private string) {
 		p := phoneAt(x, 4000)
@@ -166,6 +166,7 @@ func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
 			w.sent = nil
 			w.holders[x].Handle(siptest.Parse[*sipgo.Request](t, p.Register("Contact: <sip:"+extension+"@"+private+">")), public)
 			w.Advance(10 * storeDelay)
+			inquiries += w.takeInquiries(public)
 			p.Learn(w.answer())
 		}
 		w.Advance(2 * time.Second)
@@ -190,6 +191,9 @@ func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
 	want("102")
 	register("100", "10.0.0.8:5060")
 	want("100")
+	if inquiries != 1 { // Only the last phone could be seen to be a stranger before it had registered.
+		t.Errorf("it asked %d times who has the port", inquiries)
+	}
 }
 
 func TestABindingOutlivesAPauseOfItsServerAtAnyMoment(t *testing.T) {

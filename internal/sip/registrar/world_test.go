@@ -66,9 +66,7 @@ type world struct {
 	forgotten       []sip.Flow
 	resets          map[sip.Flow]sip.Sequence
 	keptAlive       map[string]int
-	// sharesPorts lets the registrar ask who answers on a port, beside its responses.
-	sharesPorts bool
-	silent      bool // No phone answers keep-alives.
+	silent          bool // No phone answers keep-alives.
 }
 
 func newWorld(t *testing.T) *world {
@@ -179,11 +177,15 @@ func (w *world) ask(p *siptest.Phone, lines ...string) []byte {
 	return data
 }
 
+// takeInquiries removes and counts the requests that ask who answers on a flow.
+func (w *world) takeInquiries(flow sip.Flow) int {
+	before := len(w.sent)
+	w.sent = slices.DeleteFunc(w.sent, func(p sip.Packet) bool { return p.Flow == flow && bytes.HasPrefix(p.Data, []byte("OPTIONS ")) })
+	return before - len(w.sent)
+}
+
 func (w *world) answer() *sipgo.Response {
 	w.t.Helper()
-	if w.sharesPorts {
-		w.sent = slices.DeleteFunc(w.sent, func(p sip.Packet) bool { return bytes.HasPrefix(p.Data, []byte("OPTIONS ")) })
-	}
 	if len(w.sent) != 1 {
 		w.t.Fatalf("%d answers", len(w.sent))
 	}

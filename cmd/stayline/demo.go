@@ -29,7 +29,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		fmt.Fprint(cmd.OutOrStdout(), demo.Heard(report))
+		fmt.Fprint(cmd.OutOrStdout(), demo.Heard(report, os.Geteuid() == 0))
 		if report.Verdict != judge.Pass {
 			return fmt.Errorf("the verdict is %s", report.Verdict)
 		}

@@ -159,7 +159,7 @@ func (p *Population) addPhones(random *rand.Rand) {
 				RTT: s.Network.EndpointRTT.Draw(random).Duration(), Quirks: s.Quirks.draw(random),
 			}
 			if random.Float64() < s.SecondFlowShare && phone.Transport != UDP && s.Servers > 1 {
-				phone.SecondServer = (phone.Server + 1 + random.IntN(s.Servers-1)) % s.Servers
+				phone.SecondServer = s.secondServer(phone.Server, random.IntN(s.Servers-1))
 			}
 			phone.IPv6 = s.IPv6Share > 0 && random.Float64() < s.IPv6Share
 			tenant.Phones = append(tenant.Phones, i)
@@ -242,3 +242,13 @@ const (
 func publicNumber(area, n int) string { return fmt.Sprintf("+1%d%07d", area, firstSubscriber+n) }
 
 func outboundPrefix(trunk int) string { return fmt.Sprintf("+1%03d", 300+trunk) }
+
+// secondServer returns the nth of the other servers. If addresses are lost with their site, it passes on to one in
+// another site, as an operator's DNS would. Servers are dealt to the sites in turn.
+func (s *Scenario) secondServer(first, n int) int {
+	second, sites := (first+1+n)%s.Servers, s.Network.Sites
+	for s.Addresses == Fixed && sites > 1 && second%sites == first%sites {
+		second = (second + 1) % s.Servers
+	}
+	return second
+}

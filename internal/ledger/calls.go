@@ -167,6 +167,8 @@ func (s *State) noteChange(call *Call) {
 // replace changes a call and every index of it in one step. Either version may be nil.
 func (s *State) replace(id ident.CallID, was, call *Call) {
 	s.calls.put(id, call)
+	s.countUnrecorded(call, 1)
+	s.countUnrecorded(was, -1)
 	if was == nil || call == nil || was.Owner != call.Owner || was.Via != call.Via {
 		s.refile(id, was, call)
 	}
@@ -190,6 +192,15 @@ func (s *State) replace(id ident.CallID, was, call *Call) {
 		for _, from := range call.Absorbed {
 			addTo(s.takers, from, id)
 		}
+	}
+}
+
+func (s *State) countUnrecorded(call *Call, change int) {
+	if call == nil || call.OpenSince.IsZero() {
+		return
+	}
+	if s.unrecorded[call.Owner] += change; s.unrecorded[call.Owner] == 0 {
+		delete(s.unrecorded, call.Owner)
 	}
 }
 

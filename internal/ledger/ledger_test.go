@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -194,7 +195,11 @@ func TestCopiesAndSnapshotsChangeNothing(t *testing.T) {
 	ended := 0
 	for n := range 600 {
 		uptime += 300 * time.Millisecond
-		ledger.Submit(s, ledger.Usual, &ledger.Save{Writes: []ledger.Write{write(n, 0, "tenant")}}, func(saved ledger.Saved, _ error) {
+		first := write(n, 0, "tenant")
+		if n%2 == 0 {
+			first.OpenSince = time.Unix(1, 0)
+		}
+		ledger.Submit(s, ledger.Usual, &ledger.Save{Writes: []ledger.Write{first}}, func(saved ledger.Saved, _ error) {
 			if n%3 > 0 {
 				ledger.Submit(s, ledger.Urgent, &ledger.Save{Writes: []ledger.Write{end(n, saved.Serial)}}, func(ledger.Saved, error) { ended++ })
 			}
@@ -212,6 +217,7 @@ func TestCopiesAndSnapshotsChangeNothing(t *testing.T) {
 	}
 	want(t, "the ended calls", ended, 400)
 	want(t, "the records", len(u.state.Pending(0)), 400)
+	want(t, "the calls without a record", fmt.Sprint(slices.Collect(maps.Values(ledger.Inspect(u.state, &ledger.Count{}).Calls))), "[100]")
 	want(t, "the census", fmt.Sprint(ledger.Inspect(u.state, &ledger.Count{})), fmt.Sprint(ledger.Inspect(u.straight, &ledger.Count{})))
 
 	var listed []ident.CallID

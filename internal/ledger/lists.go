@@ -225,16 +225,8 @@ func counts[K comparable](c *coder, all *map[K]int, codeKey func(*coder, *K)) {
 
 func (*Count) answer(s *State) Census {
 	census := Census{Calls: map[ident.Incarnation]int{}, Bindings: map[netip.Addr]int{}, Next: s.history.last() + 1}
-	for owner, owned := range s.owned {
-		for _, filed := range owned {
-			live := 0
-			for id := range filed {
-				if !s.calls.get(id).OpenSince.IsZero() {
-					live++
-				}
-			}
-			census.Calls[owner] += live
-		}
+	for owner := range s.owned {
+		census.Calls[owner] = s.unrecorded[owner]
 	}
 	for ip, a := range s.addresses {
 		if a.bindings > 0 {

@@ -42,10 +42,11 @@ type State struct {
 	notes     *btree.Map[string, []byte]
 
 	// The indexes follow from the rest, and are in no snapshot.
-	owned  map[ident.Incarnation]map[netip.Addr]set[ident.CallID]
-	uses   map[string]int
-	takers map[ident.CallID]set[ident.CallID]
-	paths  btree.Set[string]
+	owned      map[ident.Incarnation]map[netip.Addr]set[ident.CallID]
+	unrecorded map[ident.Incarnation]int
+	uses       map[string]int
+	takers     map[ident.CallID]set[ident.CallID]
+	paths      btree.Set[string]
 	// holders spares a call that has made no transaction a search of the notes.
 	holders set[ident.CallID]
 }
@@ -59,7 +60,7 @@ func New() *State {
 	return &State{
 		writers: map[ident.Incarnation]*writer{}, addresses: map[netip.Addr]*address{}, notes: new(btree.Map[string, []byte]),
 		owned: map[ident.Incarnation]map[netip.Addr]set[ident.CallID]{}, uses: map[string]int{}, takers: map[ident.CallID]set[ident.CallID]{},
-		holders: set[ident.CallID]{},
+		unrecorded: map[ident.Incarnation]int{}, holders: set[ident.CallID]{},
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"stayline/internal/base/clock"
@@ -119,7 +120,7 @@ func (ls *links) keep(l *link, id quorum.ID) {
 	for pause := time.Duration(0); clock.Pause(l.ctx, pause); {
 		pause = min(pause+redialAfter, 4*redialAfter)
 		if conn, err := ls.dial(l, wire.PeerPath); err == nil {
-			_ = l.stream(conn, &ls.appended) // Whatever ended it, the answer is another.
+			_ = l.stream(conn, ls.newAllowance()) // Whatever ended it, the answer is another.
 			pause = redialAfter
 		}
 		l.messages.Take(nil)
@@ -127,7 +128,7 @@ func (ls *links) keep(l *link, id quorum.ID) {
 	}
 }
 
-func (l *link) stream(conn *wire.Conn, appended *atomic.Int64) error {
+func (l *link) stream(conn *wire.Conn, keepingUp allowance) error {
 	defer conn.Close()
 	defer context.AfterFunc(l.ctx, conn.Close)()
 	if err := errors.Join(conn.GiveUpAfter(linkPatience), conn.Send()); err != nil {
@@ -136,7 +137,6 @@ func (l *link) stream(conn *wire.Conn, appended *atomic.Int64) error {
 	pacer := wire.NewPacer(conn)
 	defer pacer.Close()
 	var body []byte
-	keepingUp := allowance{appended: appended, counted: appended.Load()}
 	for messages := []*raftpb.Message(nil); ; clear(messages) {
 		select {
 		case <-pacer.Ended():
@@ -149,7 +149,7 @@ func (l *link) stream(conn *wire.Conn, appended *atomic.Int64) error {
 			if body, err = (proto.MarshalOptions{}).MarshalAppend(body[:0], m); err != nil {
 				return err
 			}
-			if frame := (wire.Frame{Kind: wire.Raft, Body: body}); keepingUp.spend(len(body)) || !catchesUp(m) {
+			if frame := (wire.Frame{Kind: wire.Raft, Body: body}); keepingUp.spend(len(body)) || !catchesUp(m) || keepingUp.halted() {
 				conn.Write(frame)
 			} else if err := pacer.Write(l.ctx, frame); err != nil {
 				return err
@@ -161,7 +161,8 @@ func (l *link) stream(conn *wire.Conn, appended *atomic.Int64) error {
 	}
 }
 
-// maxAllowance is about what a round of pacing adds to the log at the highest rate.
+// maxAllowance bounds what a member that keeps up can save. What the log grows during one wait for the pacer counts
+// in full, since that wait is as long as the member is far.
 const maxAllowance = 2 << 20
 
 // allowance lets a member that is behind be sent half as much again as the log grows, whatever the pacer thinks of the
@@ -169,11 +170,40 @@ const maxAllowance = 2 << 20
 type allowance struct {
 	appended      *atomic.Int64
 	counted, left int64
+	// halted reports whether all writes wait for a member to catch up. The pacer then has nothing to protect.
+	halted func() bool
+}
+
+func (ls *links) newAllowance() allowance {
+	return allowance{appended: &ls.appended, counted: ls.appended.Load(), halted: ls.halted}
+}
+
+func (ls *links) halted() (halted bool) {
+	ls.core.drive(func(node *raft.RawNode) {
+		halted = lacksMajority(node, func(id quorum.ID) bool { return id == ls.core.self.ID || ls.heardWithin(id, 6*Heartbeat) })
+	})
+	return halted
+}
+
+// lacksMajority reports whether too few of a leader's voters both answer and have all that is committed.
+func lacksMajority(node *raft.RawNode, answers func(quorum.ID) bool) bool {
+	commit, lead := node.BasicStatus().GetCommit(), 0
+	node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		switch {
+		case kind == raft.ProgressTypeLearner:
+		case answers(quorum.ID(id)) && (progress.Match >= commit || id == node.BasicStatus().ID):
+			lead++
+		default:
+			lead--
+		}
+	})
+	return lead <= 0
 }
 
 func (a *allowance) spend(bytes int) bool {
 	appended := a.appended.Load()
-	a.counted, a.left = appended, min(a.left+(appended-a.counted)*3/2, maxAllowance)
+	earned := (appended - a.counted) * 3 / 2
+	a.counted, a.left = appended, min(a.left+earned, max(maxAllowance, a.left, earned))
 	if a.left <= 0 {
 		return false
 	}
@@ -217,20 +247,19 @@ func (ls *links) streamSnapshot(l *link, m *raftpb.Message) error {
 		return err
 	}
 	conn.Write(wire.Frame{Kind: wire.Raft, Body: message})
-	return sendFile(l.ctx, conn, file, &ls.appended)
+	return sendFile(l.ctx, conn, file, ls.newAllowance())
 }
 
 // sendFile closes the connection. A snapshot that went slower than the log grows could be too old on arrival, every time.
-func sendFile(ctx context.Context, conn *wire.Conn, file io.Reader, appended *atomic.Int64) error {
+func sendFile(ctx context.Context, conn *wire.Conn, file io.Reader, keepingUp allowance) error {
 	pacer := wire.NewPacer(conn)
 	defer pacer.Close()
-	keepingUp := allowance{appended: appended, counted: appended.Load()}
 	for chunk := make([]byte, wire.ChunkSize); ; {
 		size, err := file.Read(chunk)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if frame := (wire.Frame{Kind: wire.Chunk, Body: chunk[:size]}); keepingUp.spend(size) {
+		if frame := (wire.Frame{Kind: wire.Chunk, Body: chunk[:size]}); keepingUp.spend(size) || keepingUp.halted() {
 			err = conn.Send(frame)
 		} else {
 			err = pacer.Write(ctx, frame)

@@ -2,7 +2,7 @@ name: sites-fixed
 catches: The provider of sites-full on machines of their own, whose addresses cannot move, loses the store leader's site. Each phone on TLS has a second flow to the other site.
 
 size: separate_machines
-cores: 190
+cores: 250
 wall_limit_s: 450
 seed: 1
 warmup_s: 120

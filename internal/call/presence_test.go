@@ -269,6 +269,27 @@ func TestCallerThatGivesNoSignHearsNothingUntilItDoes(t *testing.T) {
 	})
 }
 
+func TestCallerWhoseSignStillWaitsGoesOnHearing(t *testing.T) {
+	w := newWorld(t, none, -1)
+	desk := w.phone("100")
+	desk.silent = true
+	desk.Dial(outside)
+	w.lose(" ACK\r\n")
+	w.rings(w.carrier("first")).Answer()
+	w.wait(100 * time.Millisecond)
+	h, waitsSince := w.calls()[0], w.now
+	muted := func(spec media.Spec) bool { return spec.Mute }
+	for range 3 { // Each follows a slow save for an event that is ahead of the ACK.
+		w.now = w.now.Add(time.Second)
+		env := w.env()
+		env.Backlog = w.now.Sub(waitsSince)
+		h.machine.Step(env, call.Tick{})
+		expect(w, "that it is muted while events wait", slices.ContainsFunc(h.machine.Anchors(), muted), false)
+	}
+	h.machine.Step(w.env(), call.Tick{})
+	expect(w, "that it is muted once none of them was a sign", slices.ContainsFunc(h.machine.Anchors(), muted), true)
+}
+
 func TestSilentPhoneGetsNoReinviteForAShortOutageOrASlowTakeoverByItsOwnServer(t *testing.T) {
 	scripted(t, func(w *world) {
 		desk := w.phone("100")

@@ -244,7 +244,7 @@ func (l *Leg) mayCarry() bool {
 // listensUnbilled reports whether the leg is a caller's that has had three copies of its 200, and given no sign of that.
 // It is not billed until it does, so it hears nothing until then.
 func (l *Leg) listensUnbilled() bool {
-	return l.Unconfirmed() && !l.Life.Confirmed() && l.In.Interval > 2*txn.T1
+	return l.Unconfirmed() && !l.Life.Confirmed() && l.In.Interval > 2*txn.T1 && !l.In.signMayWait
 }
 
 // Spec returns what the end's anchor is to do, but for the call's id and epoch.

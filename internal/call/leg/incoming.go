@@ -83,6 +83,8 @@ type Incoming struct {
 	grace    time.Time
 	crossed  time.Time // Until when it waits for our own re-INVITE.
 	giveUp   time.Time // Until when a re-INVITE waits for its peer or its anchor.
+	// signMayWait says that the call has yet to take events from before the third copy of its 200, among which the ACK may be.
+	signMayWait bool
 }
 
 // Refreshable is what a re-INVITE changes beside the session.
@@ -360,6 +362,7 @@ func (in *Incoming) tick(s Side) {
 	if s.Unconfirmed() && s.TakenUntil().Sub(s.Life.Seen) > txn.Timeout+in.Outages {
 		s.Presence().vanish()
 	}
+	in.signMayWait = s.Backlog > 0 && s.TakenUntil().Sub(s.Life.Answer.Given) < 3*txn.T1
 	txn.Expired(&in.grace, s.Now)
 	txn.Expired(&in.remindAt, s.Now)
 	if txn.Expired(&in.Lapses, s.TakenUntil()) {

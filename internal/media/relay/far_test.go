@@ -189,24 +189,36 @@ func TestACallAnsweredWhileItsAddressIsBetweenFarHoldersIsHeardAtOnce(t *testing
 
 // A sender catches up after a stall just as the network moves its anchor's address, so all but its oldest packet reach the heir.
 // The last holder is a moment slower.
-func TestALastHolderDeliversNoPacketThatAFarHeirMayHaveOvertaken(t *testing.T) {
+func TestNeitherHolderDeliversAPacketThatTheOtherMayHaveOvertaken(t *testing.T) {
 	t.Parallel()
+	t.Run("the last holder", func(t *testing.T) { overtake(t, false) })
+	t.Run("the heir", func(t *testing.T) { overtake(t, true) })
+}
+
+// overtake has a sender catch up after a stall, and its oldest packet take another way than the rest.
+func overtake(t *testing.T, oldestToHeir bool) {
 	const stall = 12
 	f := newFarSites(t)
 	f.a, f.b = connect(f.end(f.old[0], 103), f.end(f.old[0], 104))
 	f.moveAddresses()
 	f.a.reopenAt(f.heirs[0])
 	f.b.reopenAt(f.heirs[0])
+	slow, quick := f.old[0], f.heirs[0]
+	if oldestToHeir {
+		slow, quick = quick, slow
+	}
+	f.entrance = slow
+	f.talk(4 * crossing)
 	f.wait(stall * packetTime)
 	oldest := link.Entry{Kind: link.Arrival, From: f.a.at(), To: f.a.spec.Anchor, Data: f.a.next()}
-	f.entrance = f.heirs[0]
+	f.entrance = quick
 	for range stall - 2 {
 		f.speak()
 	}
 	f.talk(packetTime)
-	f.entrance = f.old[0]
+	f.entrance = slow
 	f.enter(oldest)
-	f.entrance = f.heirs[0]
+	f.entrance = quick
 	f.talk(4 * crossing)
 	for i, sequence := range f.heard {
 		if newest := slices.Max(f.heard[:i+1]); newest-sequence >= overtakenBy {

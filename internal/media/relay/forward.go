@@ -98,7 +98,7 @@ type outcome uint8
 const (
 	dropped   outcome = iota
 	early             // The anchor may yet be told what to do with it.
-	gathering         // It is among the anchor's first, and may be part of a backlog.
+	gathering         // It may be part of a backlog, or overtake what another worker has yet to send.
 	accepted          // It is now Audio for the anchor's peer.
 	delivered         // It is ready for the anchor's end, in worker.out.
 )
@@ -133,6 +133,8 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 		notPeer.Inc()
 	case a.outdates(e) || w.leftBehind(e):
 		olderEpoch.Inc()
+	case !a.order.take(w):
+		result = gathering
 	case a.deliver(e, w):
 		result = delivered
 	}

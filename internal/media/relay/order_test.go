@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"stayline/internal/media/engine"
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"
 )
@@ -86,7 +88,7 @@ func TestASharedAnchorDropsABacklogButNotAPauseOrALongerWay(t *testing.T) {
 		"a key":        {{0, 200 * ms, false}, {220 * ms, 220 * ms, false}},
 		"a longer way": {{20 * ms, 220 * ms, true}, {40 * ms, 240 * ms, true}, {60 * ms, 260 * ms, false}, {80 * ms, 280 * ms, false}},
 	} {
-		o := order{shared: true, at: time.Second}
+		o := order{sharedUntil: time.Hour, at: time.Second}
 		for i, step := range steps {
 			p := make(packet.RTP, 12)
 			p.SetSequence(uint16(i + 1))
@@ -95,6 +97,54 @@ func TestASharedAnchorDropsABacklogButNotAPauseOrALongerWay(t *testing.T) {
 			if dropped := o.overtaken(p, 0, at) || !o.admits(p, at); dropped != step.dropped {
 				t.Errorf("%s: packet %d is dropped: %t", name, i, dropped)
 			}
+		}
+	}
+}
+
+// batching keeps packets until it is flushed, as a ring's sender does.
+type batching struct {
+	engine.Sender
+	held []engine.Packet
+}
+
+func (b *batching) Send(p engine.Packet) {
+	p.Data = slices.Clone(p.Data)
+	b.held = append(b.held, p)
+}
+
+func (b *batching) Flush() {
+	for _, p := range b.held {
+		b.Sender.Send(p)
+	}
+	b.held = nil
+	b.Sender.Flush()
+}
+
+func TestAStreamWaitsForTheWorkerThatHoldsItsLastPacket(t *testing.T) {
+	s := newSteppedSite(t)
+	srv := s.server()
+	a, b := s.call(srv, srv)
+	stalled, other := newWorker(srv.Relay), newWorker(srv.Relay)
+	stalled.ends = &batching{Sender: stalled.ends}
+	var lots [2]lot
+	speak := func(w *worker, l *lot) {
+		w.route(&link.Entry{Kind: link.Arrival, From: a.at(), To: a.spec.Anchor, Data: a.next()}, l)
+	}
+	stalled.begin()
+	speak(stalled, &lots[0])
+	other.begin()
+	for range overtakenBy {
+		speak(other, &lots[1])
+	}
+	other.finish(false)
+	stalled.finish(false)
+	s.clock.pass(2 * gatherTime)
+	other.begin()
+	other.retry(&lots[1])
+	other.finish(false)
+	for want := a.sequence - overtakenBy; want != a.sequence+1; want++ {
+		if data, _ := b.receive(time.Second); data == nil || packet.RTP(data).Sequence() != want {
+			t.Fatalf("got %.4x where packet %#x was due", data, want)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -41,7 +42,7 @@ func (r *Relay) permitTime() time.Duration {
 func (a *anchor) release(until time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.permit, a.order.shared = (permit{}), true; a.spec.Breaks() == 0 && !a.spec.Holds {
+	if a.permit, a.order.sharedUntil = (permit{}), math.MaxInt64; a.spec.Breaks() == 0 && !a.spec.Holds {
 		a.permit = permit{digestOf(a.spec), until}
 	}
 }
@@ -52,7 +53,7 @@ func (r *Relay) noteOrder(a *anchor) {
 	defer a.mu.Unlock()
 	a.permit = permit{}
 	if h := r.routes.Load().place(a.at.Addr()).handover; h.shared && r.now() < h.until {
-		a.permit.digest = digestOf(a.spec)
+		a.permit.digest, a.order.sharedUntil = digestOf(a.spec), h.until
 	}
 }
 

@@ -45,13 +45,17 @@ func takeCores(from *unix.CPUSet, count int) (taken unix.CPUSet) {
 
 // confine moves every thread of a process. One that ends meanwhile needs no moving.
 func confine(process int, to *unix.CPUSet) {
-	// A thread may be started meanwhile by one that has not moved yet.
-	for moved, count := map[int]bool{}, -1; count != len(moved); {
-		count = len(moved)
+	eachThread(process, func(thread int) { _ = unix.SchedSetaffinity(thread, to) })
+}
+
+// eachThread includes the threads that are started meanwhile, by one that has not been changed yet.
+func eachThread(process int, change func(thread int)) {
+	for changed, count := map[int]bool{}, -1; count != len(changed); {
+		count = len(changed)
 		threads, _ := procfs.AllThreads(process)
 		for _, thread := range threads {
-			moved[thread.PID] = true
-			_ = unix.SchedSetaffinity(thread.PID, to)
+			changed[thread.PID] = true
+			change(thread.PID)
 		}
 	}
 }

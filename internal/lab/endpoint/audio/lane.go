@@ -9,6 +9,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"stayline/internal/base/priority"
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/trace"
 )
@@ -54,10 +55,15 @@ func (l *lane) open() (err error) {
 }
 
 // keepTime calls round on every tick, with the number that are due, and round returns how many it has made up for.
-// Lateness counts to the end of a round, when the last packet has left.
+// Lateness counts to the end of a round, when the last packet has left. A lane goes ahead of the nodes and of its own process,
+// since real phones do not slow down with a busy server, and a run in which they do is void.
 func (l *lane) keepTime(ctx context.Context, round func(due int) int) {
+	defer priority.AddProcessors(1)()
+	priority.Raise()
 	for due := time.Now().Add(rand.N(tick)); ctx.Err() == nil; {
-		time.Sleep(time.Until(due))
+		for rest := time.Until(due); rest > 0; rest = time.Until(due) {
+			priority.Wait(nil, rest)
+		}
 		ticks := round(1 + int(time.Since(due)/tick))
 		if late := int64(time.Since(due)); late > l.engine.late.Load() {
 			l.engine.late.Store(late)

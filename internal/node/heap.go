@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/priority"
 	"stayline/internal/cluster"
 )
 
@@ -61,13 +62,22 @@ func (n *node) paceCollector(ctx context.Context) error {
 		}
 		calm := c.isCalm(n.view.Load(), time.Now())
 		if c.adjust(h, calm) {
-			debug.SetGCPercent(c.percent)
+			n.stopTheWorld(func() { debug.SetGCPercent(c.percent) })
 		}
 		if c.isDue(h, calm) {
-			runtime.GC()
+			n.stopTheWorld(runtime.GC)
 		}
 	}
 	return nil
+}
+
+// stopTheWorld runs work for which a server's audio waits, and so would wait for each thread that a busy machine leaves without a core.
+func (n *node) stopTheWorld(work func()) {
+	if n.cfg.Server {
+		priority.EscortAll(work)
+	} else {
+		work()
+	}
 }
 
 func (c *collector) isCalm(view *cluster.View, now time.Time) bool {

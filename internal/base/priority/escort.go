@@ -2,6 +2,7 @@ package priority
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ var (
 	// escorted holds each thread's latest Escort. A mutex would have one wait for another that is on an ordinary
 	// thread. Without, two that swap threads at one instant may leave one ordinary until its next move.
 	escorted sync.Map
+	// allEscorted is set during EscortAll.
+	allEscorted atomic.Bool
 )
 
 // Escort puts whichever thread runs one busy goroutine ahead of the rest of the process, where the process is
@@ -50,8 +53,27 @@ func (e *Escort) Follow() {
 func (e *Escort) Leave() {
 	thread := e.thread
 	e.used, e.thread = e.CPUTime(), 0
-	if escorted.CompareAndDelete(thread, e) {
+	if escorted.CompareAndDelete(thread, e) && !allEscorted.Load() {
 		renice(thread, usualNice-escortSteps, usualNice)
+	}
+}
+
+// EscortAll puts every ordinary thread level with the escorted ones while work runs. That is for work in which those have
+// to wait for any other, as in a collection. One goroutine calls it.
+func EscortAll(work func()) {
+	allEscorted.Store(true)
+	for _, thread := range threads() {
+		renice(thread, usualNice, usualNice-escortSteps)
+	}
+	work()
+	allEscorted.Store(false)
+	for _, thread := range threads() {
+		if _, is := escorted.Load(thread); !is {
+			renice(thread, usualNice-escortSteps, usualNice)
+		}
+		if _, is := escorted.Load(thread); is { // Perhaps only since the line above.
+			renice(thread, usualNice, usualNice-escortSteps)
+		}
 	}
 }
 

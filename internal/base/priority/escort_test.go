@@ -77,3 +77,26 @@ func TestEscortAddsUpTheTimeOfItsThreads(t *testing.T) {
 		t.Errorf("it used %s, want %s or more", used, 3*each)
 	}
 }
+
+func TestEscortAllRaisesOrdinaryThreadsOnlyWhileItsWorkRuns(t *testing.T) {
+	ordinary, _ := newThread(t)
+	leaving, onLeaving := newThread(t)
+	coming, onComing := newThread(t)
+	var leaves, comes Escort
+	onLeaving(leaves.Follow)
+	ahead := niceOf(leaving)
+	if ahead == usualNice {
+		nettest.Lacks(t, "this process may not raise a thread")
+	}
+	nices := func() [3]int { return [3]int{niceOf(ordinary), niceOf(leaving), niceOf(coming)} }
+	EscortAll(func() {
+		leaves.Leave()
+		if onComing(comes.Follow); nices() != [3]int{ahead, ahead, ahead} {
+			t.Errorf("during the work the threads have %v", nices())
+		}
+	})
+	defer comes.Leave()
+	if nices() != [3]int{usualNice, usualNice, ahead} {
+		t.Errorf("after the work the threads have %v", nices())
+	}
+}

@@ -18,9 +18,7 @@ func RaiseProcess() (realTime bool) {
 	// A thread may be started meanwhile by one that is not raised yet.
 	for count := -1; count != len(raised); {
 		count = len(raised)
-		threads, _ := os.ReadDir("/proc/self/task") // Without them, nothing is raised.
-		for _, entry := range threads {
-			thread, _ := strconv.Atoi(entry.Name())
+		for _, thread := range threads() {
 			raised[thread] = true
 			if realTime = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: realTimeRank}, 0) == nil; !realTime {
 				raise(thread)
@@ -28,4 +26,13 @@ func RaiseProcess() (realTime bool) {
 		}
 	}
 	return realTime
+}
+
+func threads() (ids []int) {
+	entries, _ := os.ReadDir("/proc/self/task") // Without them, nothing is raised.
+	for _, entry := range entries {
+		id, _ := strconv.Atoi(entry.Name())
+		ids = append(ids, id)
+	}
+	return ids
 }

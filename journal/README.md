@@ -160,6 +160,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [ledger-at-size](ledger-at-size.md): The bottlenecks that came after the ledger.
 - [pacing](pacing.md): System calls, wake-ups and batching around a call's steps.
 - [cost-of-parsing-and-encoding](cost-of-parsing-and-encoding.md): What parsing, encoding and routing cost.
+- [garbage-of-a-call](garbage-of-a-call.md): What a call allocates, what was removed, and why reusing a step failed.
 - [overload](overload.md): Refusing excess calls early and fairly.
 - [hundred-servers](hundred-servers.md): The rules that answered lateness with more work.
 - [idle-cost-and-size](idle-cost-and-size.md): What an idle server costs, and what grows with the cluster.

@@ -1,6 +1,7 @@
 package secure
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	remembered = 5 * time.Minute
 	// maxWitnessed bounds the ends that it takes in that time, and streamsKept the streams of each.
 	maxWitnessed, streamsKept = 1 << 18, 8
+	// filedAtOnce is how many notes gather before they are filed, unless somebody asks sooner.
+	filedAtOnce = 256
 )
 
 // EndName is what servers call an end's SRTP. It is made from the key that we send with, since no other end has that.
@@ -147,6 +150,15 @@ type Witness struct {
 	mu           sync.Mutex
 	young, older map[EndName]*witnessed
 	turned       time.Duration
+	unfiled      []arrival
+}
+
+// arrival is a note that has yet to be filed.
+type arrival struct {
+	name EndName
+	told media.Position
+	at   time.Duration
+	end  *witnessed
 }
 
 type witnessed struct {
@@ -159,19 +171,47 @@ type witnessed struct {
 func (w *Witness) Keep(note Note, now time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.young == nil || now-w.turned > remembered || len(w.young) >= maxWitnessed {
+	if w.young == nil || now-w.turned > remembered || len(w.young)+len(w.unfiled) >= maxWitnessed {
+		w.file()
 		w.young, w.older, w.turned = map[EndName]*witnessed{}, w.young, now
 	}
-	end := w.young[note.End]
-	if end == nil {
-		if end = w.older[note.End]; end == nil {
-			end = new(witnessed)
-			end.streams = end.first[:0]
-		}
-		w.young[note.End] = end
+	if w.unfiled = append(w.unfiled, arrival{name: note.End, told: note.Position, at: now}); len(w.unfiled) == filedAtOnce {
+		w.file()
 	}
-	told := note.Position
-	end.at = now
+}
+
+// file looks all the ends up first. Each is cold, and in a loop so short the misses of the cache overlap.
+func (w *Witness) file() {
+	for i := range w.unfiled {
+		w.unfiled[i].end = w.young[w.unfiled[i].name]
+	}
+	for i := range w.unfiled {
+		if note := &w.unfiled[i]; note.end != nil {
+			note.end.at = note.at
+		}
+	}
+	for i := range w.unfiled {
+		note := &w.unfiled[i]
+		if note.end == nil {
+			note.end = w.admit(note.name)
+			note.end.at = note.at
+		}
+		note.end.keep(note.told)
+	}
+	w.unfiled = w.unfiled[:0]
+}
+
+func (w *Witness) admit(name EndName) *witnessed {
+	end := cmp.Or(w.young[name], w.older[name])
+	if end == nil {
+		end = new(witnessed)
+		end.streams = end.first[:0]
+	}
+	w.young[name] = end
+	return end
+}
+
+func (end *witnessed) keep(told media.Position) {
 	switch i := slices.IndexFunc(end.streams, func(p media.Position) bool { return p.Key == told.Key && p.SSRC == told.SSRC }); {
 	case i < 0:
 		end.streams = append(end.streams[max(0, len(end.streams)+1-streamsKept):], told)
@@ -184,11 +224,10 @@ func (w *Witness) Keep(note Note, now time.Duration) {
 func (w *Witness) Recall(name EndName) (streams []media.Position, at time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	end := w.young[name]
+	w.file()
+	end := cmp.Or(w.young[name], w.older[name])
 	if end == nil {
-		if end = w.older[name]; end == nil {
-			return nil, 0
-		}
+		return nil, 0
 	}
 	return slices.Clone(end.streams), end.at
 }

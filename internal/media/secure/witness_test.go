@@ -3,6 +3,7 @@ package secure
 import (
 	"testing"
 	"testing/quick"
+	"time"
 
 	"stayline/internal/media"
 )
@@ -42,6 +43,21 @@ func TestALateNoteTakesNothingBack(t *testing.T) {
 	for n, p := range packets {
 		if plain, _ := heir.RTP(nil, p); (plain != nil) != (n == 99) {
 			t.Errorf("packet %d accepted: %v", n, plain != nil)
+		}
+	}
+}
+
+func TestAWitnessRecallsEachEndsLastNoteHoweverManyWait(t *testing.T) {
+	const ends = 7
+	for _, notes := range []uint64{ends, filedAtOnce - 1, filedAtOnce, filedAtOnce + 1, 3*filedAtOnce + 2} {
+		var witness Witness
+		for n := range notes {
+			witness.Keep(Note{End: EndName(n % ends), Position: media.Position{Index: n}}, time.Duration(n))
+		}
+		for n := notes - ends; n < notes; n++ {
+			if kept, at := witness.Recall(EndName(n % ends)); len(kept) != 1 || kept[0].Index != n || at != time.Duration(n) {
+				t.Errorf("after %d notes it recalls %v from %v, and not note %d", notes, kept, at, n)
+			}
 		}
 	}
 }

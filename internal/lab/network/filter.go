@@ -2,11 +2,13 @@ package network
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -47,7 +49,10 @@ type filter struct {
 }
 
 func newFilter() (*filter, error) {
-	conn, err := nftables.New(nftables.AsLasting())
+	const room = 16 << 20 // The rules for a large site go in one message, and the kernel repeats each in its answer.
+	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
+		return errors.Join(socket.SetWriteBuffer(room), socket.SetReadBuffer(room))
+	}))
 	if err != nil {
 		return nil, err
 	}

@@ -127,6 +127,24 @@ func TestCuts(t *testing.T) {
 }
 
 // TestCutsHoldForFramesPutOnAPort also has the host start again, with a new port, while it is cut off.
+func TestHalfOfALargeClusterCanBeCutOff(t *testing.T) {
+	if !nettest.Rerun(t, network.Isolate) {
+		return
+	}
+	l := newLAN(t, network.Config{})
+	cut := network.Cut{Hosts: []network.Host{0}, Cluster: true, Incoming: true, Outgoing: true, Loss: 1}
+	for host := range network.Host(52) {
+		cut.Hosts = append(cut.Hosts, 3+host)
+	}
+	heal, err := l.Cut(cut)
+	nettest.Must(t, err)
+	across := l.arrive(l.hosts[0], l.hosts[1], 1)
+	nettest.Must(t, heal())
+	if healed := l.arrive(l.hosts[0], l.hosts[1], 1); across != 0 || healed != 1 {
+		t.Errorf("%d frames passed the cut, and %d once it had healed", across, healed)
+	}
+}
+
 func TestCutsHoldForFramesPutOnAPort(t *testing.T) {
 	if !nettest.Rerun(t, network.Isolate) {
 		return

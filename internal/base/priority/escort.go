@@ -41,12 +41,15 @@ func (e *Escort) Follow() {
 	if latest, _ := escorted.Load(thread); thread == e.thread && (latest == e || e.Level) {
 		return
 	}
-	e.Leave()
-	e.thread, e.offset = thread, e.used-cpuTimeOf(thread)
-	if !e.Level {
+	if !e.Level { // First, since asking for a thread's time is where the kernel finds that an ordinary one has had its turn.
 		escorted.Store(thread, e)
 		renice(thread, usualNice, usualNice-escortSteps)
 	}
+	if thread == e.thread {
+		return
+	}
+	e.Leave()
+	e.thread, e.offset = thread, e.used-cpuTimeOf(thread)
 }
 
 // Leave makes the thread an ordinary one again. It comes before the goroutine blocks or ends.

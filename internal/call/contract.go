@@ -236,7 +236,7 @@ type Effects struct {
 	Save bool
 	// Deferrable says that the step does nothing but save, if that, so the save of one that follows at once may stand for its own.
 	Deferrable bool
-	// FirstAudio says that the anchors need not wait for the save, since all that is new in them is a caller's first answer.
+	// FirstAudio says that the anchors need not wait for the save, since all that is new in them is a caller's first answer or sign.
 	// An heir that lacks it asks the caller again.
 	FirstAudio bool
 	// SaveAside says that the save is only of an anchor's report, and that the call should not wait for it: its audio needs

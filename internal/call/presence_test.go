@@ -269,6 +269,21 @@ func TestCallerThatGivesNoSignHearsNothingUntilItDoes(t *testing.T) {
 	})
 }
 
+func TestALateAckLetsItsCallerHearBeforeItIsSaved(t *testing.T) {
+	w := newWorld(t, none, -1)
+	desk := w.phone("100")
+	desk.silent = true
+	desk.Dial(outside)
+	w.lose(" ACK\r\n")
+	w.rings(w.carrier("first")).Answer()
+	w.wait(2 * time.Second)
+	ack := w.intercept(desk, func() {
+		w.garble = nil
+		w.wait(3 * time.Second)
+	})
+	expect(w, "that its anchor opens at once", w.calls()[0].machine.Step(w.env(), ack).FirstAudio, true)
+}
+
 func TestCallerWhoseSignStillWaitsGoesOnHearing(t *testing.T) {
 	w := newWorld(t, none, -1)
 	desk := w.phone("100")

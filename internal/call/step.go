@@ -57,6 +57,7 @@ func (c *call) begin(env *Env, event Event) *step {
 // looks only at the state, it is the same for a new owner as for the old.
 func (c *call) Step(env *Env, event Event) Effects {
 	s := c.begin(env, event)
+	unbilled := s.findLeg((*leg.Leg).ListensUnbilled)
 	faults{s}.noteBegun(event)
 	faults{s}.allowForStall(event)
 	switch e := event.(type) {
@@ -131,10 +132,20 @@ func (c *call) Step(env *Env, event Event) Effects {
 	s.Script.take(s, event)
 	s.Recorders.take(s, event)
 	out := s.settle()
+	if unbilled != nil && unbilled.State == leg.Up && unbilled.Life.Confirmed() && s.Script == nil && showsAnswer(event) {
+		out.FirstAudio = true
+	}
 	if _, report := event.(Reported); report && out.Deferrable && s.OnlyWitnessed() {
 		out.SaveAside = c.AwaitsAnswer()
 	}
 	return out
+}
+
+// showsAnswer reports whether the event can show that a caller has its answer, and asks for nothing.
+func showsAnswer(event Event) bool {
+	received, isMessage := event.(Received)
+	_, isReport := event.(Reported)
+	return isReport || isMessage && received.Message.CSeq().MethodName == sipgo.ACK
 }
 
 func (s *step) received(e Received) {

@@ -241,9 +241,9 @@ func (l *Leg) mayCarry() bool {
 	return remote.Known() && (remote.Crypto.Suite == "" || keyed) || l.AwaitsAnswer()
 }
 
-// listensUnbilled reports whether the leg is a caller's that has had three copies of its 200, and given no sign of that.
+// ListensUnbilled reports whether the leg is a caller's that has had three copies of its 200, and given no sign of that.
 // It is not billed until it does, so it hears nothing until then.
-func (l *Leg) listensUnbilled() bool {
+func (l *Leg) ListensUnbilled() bool {
 	return l.Unconfirmed() && !l.Life.Confirmed() && l.In.Interval > 2*txn.T1 && !l.In.signMayWait
 }
 
@@ -252,7 +252,7 @@ func (l *Leg) Spec(far Far, music string) media.Spec {
 	remote := &l.Session.Remote
 	spec := media.Spec{
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
-		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives() || l.listensUnbilled(), Holds: l.Session.Holding,
+		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives() || l.ListensUnbilled(), Holds: l.Session.Holding,
 		WebRTC: l.webRTC(), Fax: l.Faxing(), Trunk: l.Trunk, Awaited: l.awaited(),
 	}
 	if l.aim(&spec); !l.mayCarry() {

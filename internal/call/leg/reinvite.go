@@ -111,7 +111,7 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 	if s.Reinvite.Refusals++; res.StatusCode != sipgo.StatusCallTransactionDoesNotExists && res.StatusCode != sipgo.StatusRequestTerminated {
 		s.Life.Refused(s.Now) // With those two the end itself says that it is hanging up, and its BYE may be on the way.
 	}
-	if res.StatusCode == sipgo.StatusRequestPending && s.listensUnbilled() && !s.In.Withdrawn && s.In.Flow.Remote == s.answeredBy.Remote {
+	if res.StatusCode == sipgo.StatusRequestPending && s.ListensUnbilled() && !s.In.Withdrawn && s.In.Flow.Remote == s.answeredBy.Remote {
 		// It has the dialog and hears us where the copies of our 200 go. Were it still waiting, it would have acknowledged one.
 		s.Life.Acknowledged(s.Arrived)
 	}

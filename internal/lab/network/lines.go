@@ -44,6 +44,7 @@ func ServeLines(in io.Reader, out io.Writer) error {
 			return err
 		}
 	}
+	priority.RaiseThreads() // A real line does not slow down with a busy server.
 	priority.AddProcessors(len(threads))
 	for i := range threads {
 		go threads[i].run()
@@ -110,14 +111,13 @@ func (q *frames) pop() *frame {
 	return f
 }
 
-// run goes ahead of the nodes, since a real line does not slow down with a busy server.
 func (t *lineThread) run() {
-	priority.Raise()
 	var taps []unix.PollFd
 	for _, in := range t.inlets {
 		taps = append(taps, unix.PollFd{Fd: int32(in.fd), Events: unix.POLLIN})
 	}
 	for last, nothing := time.Now(), []unix.PollFd{{Fd: -1}}; ; priority.Wait(nothing, lineStep) {
+		priority.Yield() // Or the runtime would preempt it, and wake another thread to no purpose.
 		priority.Wait(taps, 0)
 		now := time.Now()
 		if late := int64(now.Sub(last) - lineStep); late > t.late.Load() {

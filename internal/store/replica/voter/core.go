@@ -121,7 +121,7 @@ func (c *core) settle() {
 		}
 		// A new leader's commit index may lag until an entry of its own term commits. Raft waits for that only if there
 		// are other voters.
-		if c.handedTerm == basic.GetTerm() {
+		if c.handedTerm == basic.GetTerm() && c.readsDue() {
 			c.reads.confirm(c.node, &c.readRounds)
 		}
 		// Raft drops proposals while it hands leadership over.
@@ -132,6 +132,12 @@ func (c *core) settle() {
 			return
 		}
 	}
+}
+
+// readsDue has a busy leader confirm ordinary reads as a group starts, and so in the same writes to the followers.
+// They wait for no disk. journal/turns.md has the gain.
+func (c *core) readsDue() bool {
+	return len(c.reads.waiting) > 0 && (c.reads.urgent || c.groups.mayStart())
 }
 
 // groupDue waits for the disk too, as the batches would have to anyway.

@@ -28,15 +28,19 @@ func newGroups(wake func()) *groups {
 }
 
 // start reports whether a group may start now. If not, wake is called when one may.
-func (g *groups) start() bool {
+func (g *groups) start() bool { return g.mayStart() && g.limiter.Allow() }
+
+// mayStart is start for what only goes along with a group.
+func (g *groups) mayStart() bool {
 	now := time.Now()
 	if now.Before(g.due) {
 		return false
 	}
-	if g.limiter.AllowN(now, 1) {
+	tokens := g.limiter.TokensAt(now)
+	if tokens >= 1 {
 		return true
 	}
-	wait := time.Duration((1-g.limiter.TokensAt(now))/groupsPerSecond*float64(time.Second)) + time.Microsecond
+	wait := time.Duration((1-tokens)/groupsPerSecond*float64(time.Second)) + time.Microsecond
 	g.due = now.Add(wait)
 	g.timer.Reset(wait)
 	return false

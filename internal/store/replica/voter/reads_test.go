@@ -128,3 +128,26 @@ func TestARoundOfReadsWaitsForNoEarlierOneAndAnswersNoLaterRead(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyLeaderHoldsOnlyOrdinaryReadsForItsNextGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		woken := false
+		c := &core{groups: newGroups(func() { woken = true })}
+		if c.reads.add(request{}, false); !c.readsDue() {
+			t.Error("a quiet leader holds a read")
+		}
+		for range groupBurst {
+			c.groups.start()
+		}
+		if c.readsDue() {
+			t.Error("a busy leader holds no read")
+		}
+		time.Sleep(time.Second/groupsPerSecond + time.Microsecond)
+		if synctest.Wait(); !woken || !c.readsDue() || !c.groups.start() {
+			t.Errorf("the read does not go with the next group; woken: %v", woken)
+		}
+		if c.reads.add(request{}, true); !c.readsDue() {
+			t.Error("an urgent read is held")
+		}
+	})
+}

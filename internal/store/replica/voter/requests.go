@@ -100,6 +100,7 @@ const overlapAfter, mostRounds = 2 * time.Millisecond, 64
 // reads are a leader's, in one term. A majority confirms that it still leads, once for all that waited (Raft thesis §6.4).
 type reads struct {
 	waiting    []request
+	urgent     bool // One of those is.
 	confirming []round
 	confirmed  []request // In order of index.
 }
@@ -110,13 +111,17 @@ type round struct {
 	reads []request
 }
 
+func (r *reads) add(read request, urgent bool) {
+	r.waiting, r.urgent = append(r.waiting, read), r.urgent || urgent
+}
+
 func (r *reads) confirm(node *raft.RawNode, rounds *uint64) {
 	if under := len(r.confirming); len(r.waiting) == 0 || under == mostRounds || under > 0 && time.Since(r.confirming[under-1].began) < overlapAfter {
 		return
 	}
 	*rounds++
 	next := round{binary.BigEndian.AppendUint64(nil, *rounds), time.Now(), r.waiting}
-	r.confirming, r.waiting = append(r.confirming, next), nil
+	r.confirming, r.waiting, r.urgent = append(r.confirming, next), nil, false
 	node.ReadIndex(next.name)
 }
 

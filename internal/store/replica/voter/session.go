@@ -32,7 +32,9 @@ type session struct {
 	term    atomic.Uint64 // That of its first request.
 	pending atomic.Int64
 	beat    *time.Timer
-	spare   []byte // The last batch that was vetted.
+	// urgent says that it is the client's lane for urgent requests, which each server's heartbeats show.
+	urgent bool
+	spare  []byte // The last batch that was vetted.
 }
 
 func (v *Voter) serveClient(ctx context.Context, conn *wire.Conn) error {
@@ -84,12 +86,13 @@ func (s *session) submit(frame wire.Frame) error {
 	s.term.CompareAndSwap(0, s.core.Status().Term)
 	switch frame.Kind {
 	case wire.Read:
-		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.reads.waiting = append(s.core.reads.waiting, r) })
+		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.reads.add(r, s.urgent) })
 	case wire.Propose, wire.ProposeUrgent:
+		s.urgent = frame.Kind == wire.ProposeUrgent
 		if sound, err := s.vet(r); !sound {
 			return err
 		}
-		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.proposals.add(r, frame.Kind == wire.ProposeUrgent) })
+		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.proposals.add(r, s.urgent) })
 	}
 	return fmt.Errorf("a client sent a frame of kind %d", frame.Kind)
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/base/priority"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/peer"
@@ -31,8 +33,9 @@ import (
 const (
 	// maxQueued bounds what waits for one peer; past it, new messages are dropped. The last server's
 	// share of a whole provider's calls fits.
-	maxQueued = 1 << 16
-	maxFrame  = 1 << 18
+	maxQueued  = 1 << 16
+	maxFrame   = 1 << 18
+	usualFrame = 4 << 10
 	// recordSize is TLS's. A buffer of more than maxSpare is not kept for the next write.
 	recordSize = 16 << 10
 	maxSpare   = 1 << 18
@@ -89,7 +92,7 @@ type Link struct {
 // Start listens on the server's PeerLink port.
 func Start(ctx context.Context, cfg Config) (*Link, error) {
 	l := &Link{cfg: cfg, peers: map[ident.Incarnation]*outbox{}, greeted: map[ident.Incarnation]net.Conn{}}
-	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", cfg.Self.Endpoint.For(ident.PeerLink).String())
+	listener, err := (&net.ListenConfig{Control: rawconn.BetweenNodes}).Listen(ctx, "tcp4", cfg.Self.Endpoint.For(ident.PeerLink).String())
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +189,7 @@ func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 func (l *Link) receive(conn net.Conn) error {
 	reader := bufio.NewReaderSize(conn, recordSize)
 	_ = conn.SetDeadline(time.Now().Add(handshakeTime))
-	greeting, err := readFrame[hello](reader)
+	greeting, err := readFrame[hello](reader, nil)
 	if err != nil {
 		return err
 	}
@@ -206,8 +209,8 @@ func (l *Link) receive(conn net.Conn) error {
 	}
 	l.greeted[greeting.From] = conn
 	l.mu.Unlock()
-	for {
-		message, err := readFrame[peer.Message](reader)
+	for room := make([]byte, usualFrame); ; {
+		message, err := readFrame[peer.Message](reader, room)
 		if err != nil {
 			return err
 		}
@@ -322,7 +325,7 @@ func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
 	defer context.AfterFunc(ctx, func() { socketOf(conn).Close() })()
 	_ = conn.SetDeadline(time.Now().Add(handshakeTime))
 	if _, err = conn.Write(appendFrame(nil, hello{From: cfg.Self.Incarnation, To: o.to.Incarnation})); err == nil {
-		_, err = readFrame[hello](conn)
+		_, err = readFrame[hello](conn, nil)
 	}
 	if err != nil {
 		socketOf(conn).Close()
@@ -389,15 +392,17 @@ func appendFrame(frames []byte, value any) []byte {
 	return frames
 }
 
-func readFrame[T any](reader io.Reader) (value T, err error) {
-	var size uint32
-	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+// readFrame uses the memory of room if that is enough. The value keeps none of it.
+func readFrame[T any](reader io.Reader, room []byte) (value T, err error) {
+	room = slices.Grow(room[:0], 4)[:4]
+	if _, err := io.ReadFull(reader, room); err != nil {
 		return value, err
 	}
+	size := binary.BigEndian.Uint32(room)
 	if size > maxFrame {
 		return value, fmt.Errorf("a frame of %d bytes exceeds %d", size, maxFrame)
 	}
-	body := make([]byte, size)
+	body := slices.Grow(room[:0], int(size))[:size]
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return value, err
 	}

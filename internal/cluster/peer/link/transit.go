@@ -111,7 +111,7 @@ func PassOn(ctx context.Context, at ident.Endpoint, secure *tls.Config, view fun
 	accept(ctx, listener, func(conn net.Conn) {
 		from := tls.Server(conn, secure)
 		_ = conn.SetDeadline(time.Now().Add(dialTime))
-		if greeting, err := readFrame[hello](from); err == nil {
+		if greeting, err := readFrame[hello](from, nil); err == nil {
 			_ = join(ctx, at, from, from, view(), greeting.To) // Most members cannot reach it.
 		}
 	})

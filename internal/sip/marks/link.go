@@ -134,7 +134,7 @@ func (l *link) awaitConfirmed(number uint64) bool {
 	return true
 }
 
-// queue is called in order of number. A broken link keeps nothing.
+// queue is called in order of number, and flush must follow. A broken link keeps nothing.
 func (l *link) queue(number uint64, marks ...Mark) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -154,6 +154,9 @@ func (l *link) queue(number uint64, marks ...Mark) {
 		l.busySince = time.Now()
 	}
 	l.last = number
+}
+
+func (l *link) flush() {
 	signal(l.unsent)
 	signal(l.unconfirmed)
 }

@@ -11,6 +11,10 @@ import (
 	"stayline/internal/store"
 )
 
+// gatherTime is well below the 200 ms after which a phone's TCP repeats its keep-alive. Each batch costs a write and a
+// wake-up each way for every backup, and most marks are for keep-alives. journal/turns.md has the gain.
+const gatherTime = 80 * time.Millisecond
+
 // Tenure is the marks of one address under one epoch, at its holder. It is safe for concurrent use.
 type Tenure struct {
 	service *Service
@@ -42,11 +46,13 @@ type Tenure struct {
 	excused *link
 	links   []*link
 	waiting []waiter // In order of number.
+	// gathering runs while unhurried marks wait for another.
+	gathering *time.Timer
 }
 
 type waiter struct {
 	number    uint64
-	since     time.Time
+	since     time.Time // Zero for an unhurried mark, which is not timed.
 	confirmed chan struct{}
 }
 
@@ -84,12 +90,36 @@ func (t *Tenure) Allowance() time.Duration { return allowance(t.service.farthest
 func (t *Tenure) Put(mark Mark) <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	defer t.flush()
+	return t.put(mark, time.Now())
+}
+
+// PutUnhurried is Put for a mark that may wait up to gatherTime for another to go with.
+func (t *Tenure) PutUnhurried(mark Mark) <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.gathering == nil {
+		t.gathering = time.AfterFunc(gatherTime, t.Hurry)
+	}
+	return t.put(mark, time.Time{})
+}
+
+// Hurry sends the marks that wait for another.
+func (t *Tenure) Hurry() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.gathering != nil {
+		t.flush()
+	}
+}
+
+func (t *Tenure) put(mark Mark, timedFrom time.Time) <-chan struct{} {
 	t.change(mark)
 	confirmed := make(chan struct{})
 	if t.entered && !t.sealed && len(t.links) == 0 {
 		close(confirmed)
 	} else {
-		t.waiting = append(t.waiting, waiter{t.last, time.Now(), confirmed})
+		t.waiting = append(t.waiting, waiter{t.last, timedFrom, confirmed})
 	}
 	return confirmed
 }
@@ -99,6 +129,7 @@ func (t *Tenure) Forget(connection uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.change(Mark{Connection: connection})
+	t.flush()
 }
 
 func (t *Tenure) change(mark Mark) {
@@ -106,6 +137,16 @@ func (t *Tenure) change(mark Mark) {
 	t.last++
 	for _, l := range t.links {
 		l.queue(t.last, mark)
+	}
+}
+
+func (t *Tenure) flush() {
+	if t.gathering != nil {
+		t.gathering.Stop()
+		t.gathering = nil
+	}
+	for _, l := range t.links {
+		l.flush()
 	}
 }
 
@@ -130,6 +171,7 @@ func (t *Tenure) repeat(l *link, connections []uint64) uint64 {
 	}
 	t.last++
 	l.queue(t.last, marks...)
+	l.flush()
 	return t.last
 }
 
@@ -172,7 +214,9 @@ func (t *Tenure) release() {
 	}
 	for t.entered && !t.sealed && len(t.waiting) > 0 && t.waiting[0].number <= confirmed {
 		close(t.waiting[0].confirmed)
-		confirmTime.Observe(time.Since(t.waiting[0].since).Seconds())
+		if since := t.waiting[0].since; !since.IsZero() {
+			confirmTime.Observe(time.Since(since).Seconds())
+		}
 		t.waiting = t.waiting[1:]
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,8 @@ type memoryBackup struct {
 	inherited []marks.Mark // Nil if the backup was lost too.
 	mayFetch  chan struct{}
 
+	unhurried, hurried atomic.Int32
+
 	mu    sync.Mutex
 	marks map[uint64]marks.Mark
 	fates map[uint16]fate
@@ -68,6 +71,13 @@ func (b *memoryBackup) Put(mark marks.Mark) <-chan struct{} {
 	}
 	return confirmed
 }
+
+func (b *memoryBackup) PutUnhurried(mark marks.Mark) <-chan struct{} {
+	b.unhurried.Add(1)
+	return b.Put(mark)
+}
+
+func (b *memoryBackup) Hurry() { b.hurried.Add(1) }
 
 func (b *memoryBackup) Forget(connection uint64) {
 	b.mu.Lock()

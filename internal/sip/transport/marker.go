@@ -24,6 +24,10 @@ type marker struct {
 // mark is called with the lock held, so that marks leave in order. Its result is called without, and reports false if
 // the address was lost first.
 func (m *marker) mark(next func(clock.Boot) (connection.Mark, bool)) (wait func() bool) {
+	return m.markFor(false, next)
+}
+
+func (m *marker) markFor(unhurried bool, next func(clock.Boot) (connection.Mark, bool)) (wait func() bool) {
 	c := m.stream
 	if c.noteAcknowledged(); c.site.backup == nil {
 		return func() bool { return true }
@@ -37,7 +41,11 @@ func (m *marker) mark(next func(clock.Boot) (connection.Mark, bool)) (wait func(
 		c.wire.pace()
 	}
 	mark.Flow, mark.Epoch, mark.Name = c.flow, c.site.epoch, c.name
-	confirmed, covers := c.site.backup.Put(marks.Mark{Connection: m.id, Rank: int64(mark.Urge), Data: mark.Encode()}), mark.TCP.Next
+	put := c.site.backup.Put
+	if unhurried {
+		put = c.site.backup.PutUnhurried
+	}
+	confirmed, covers := put(marks.Mark{Connection: m.id, Rank: int64(mark.Urge), Data: mark.Encode()}), mark.TCP.Next
 	return func() bool {
 		if !finished(c.site.ctx, confirmed) {
 			return false
@@ -58,6 +66,7 @@ func (m *marker) schedule() {
 		delay := answerTime
 		if m.stream.wire.waiting() > 0 { // The gate may be holding that back until this mark.
 			delay = 0
+			m.stream.writer.hurry()
 		}
 		time.AfterFunc(delay, m.markInput)
 	}

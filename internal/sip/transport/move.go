@@ -90,6 +90,7 @@ func (c *stream) comeToRest(ctx context.Context) (backlog int) {
 	finished(ctx, c.reader.done)
 	c.mu.Lock()
 	c.state.Leave()
+	c.writer.hurry()
 	written := c.writer.done
 	c.mu.Unlock()
 	if written != nil {

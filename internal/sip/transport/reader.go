@@ -70,10 +70,10 @@ func (r *reader) note(pongs int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state.Read(r.position())
-	c.marker.schedule()
 	for range pongs {
-		c.writer.pong()
+		c.writer.answerKeepAlive()
 	}
+	c.marker.schedule()
 }
 
 // fill reads from the socket at most once.

@@ -61,6 +61,9 @@ var (
 // Backup keeps the marks of one address's connections on another server. A *marks.Tenure is one.
 type Backup interface {
 	Put(mark marks.Mark) (confirmed <-chan struct{})
+	// PutUnhurried is Put for a mark that may wait a little for others, until Hurry.
+	PutUnhurried(mark marks.Mark) (confirmed <-chan struct{})
+	Hurry()
 	Forget(connection uint64)
 	Inherit(ctx context.Context, each func(marks.Mark)) error
 	Adopted()

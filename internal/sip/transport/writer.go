@@ -20,13 +20,30 @@ const writeTimeout = 10 * time.Second
 type writer struct {
 	stream   *stream
 	owesPong bool
-	done     chan struct{} // Nil unless the goroutine runs.
+	// unhurried says that all it writes is the answer to a keep-alive, for which nobody waits.
+	unhurried bool
+	done      chan struct{} // Nil unless the goroutine runs.
 }
 
 // pong is called with the lock held.
 func (w *writer) pong() {
 	w.owesPong = true
 	w.start()
+}
+
+// answerKeepAlive is called with the lock held.
+func (w *writer) answerKeepAlive() {
+	idle := w.done == nil && !w.stream.state.Writable()
+	w.pong()
+	w.unhurried = idle && w.done != nil
+}
+
+// hurry is called with the lock held, when something comes to wait for the writer.
+func (w *writer) hurry() {
+	if backup := w.stream.site.backup; w.unhurried && backup != nil {
+		backup.Hurry()
+	}
+	w.unhurried = false
 }
 
 // enqueue reports whether the connection took the message.
@@ -56,7 +73,7 @@ func (w *writer) start() {
 		w.owesPong = false
 		w.own(connection.Message{Packet: sip.Packet{Data: pong}})
 	}
-	if w.done == nil && c.state.Writable() {
+	if w.hurry(); w.done == nil && c.state.Writable() {
 		w.launch()
 	}
 }
@@ -91,7 +108,7 @@ func (w *writer) take() []connection.Message {
 	messages := w.stream.state.Take()
 	if messages == nil {
 		close(w.done)
-		w.done = nil
+		w.done, w.unhurried = nil, false
 	}
 	return messages
 }
@@ -104,7 +121,7 @@ func (w *writer) write(messages []connection.Message) bool {
 		return false
 	}
 	c.mu.Lock()
-	staged, wait := c.state.Stage(clock.Now(), data, keys), c.marker.mark(c.state.Mark)
+	staged, wait := c.state.Stage(clock.Now(), data, keys), c.marker.markFor(w.unhurried, c.state.Mark)
 	c.mu.Unlock()
 	if !staged || !wait() || !w.flush() {
 		return false

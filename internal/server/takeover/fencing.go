@@ -34,7 +34,7 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	if first {
 		t.reported[inc] = report{t.Now(), verdict.Unheard, verdict.Asked}
 	}
-	if t.ahead[inc] == nil { // It gave up its lease, and so was never suspected.
+	if t.ahead[inc] == nil || first && t.outgrown(inc) { // One that gave up its lease was never suspected.
 		t.listAhead(inc)
 	}
 	if !first || len(t.View.Servers) <= firstFencers || t.Rand.IntN(len(t.View.Servers)) < firstFencers {

@@ -37,7 +37,7 @@ func (t *Takeover) listAhead(inc ident.Incarnation) {
 	ahead := &listAhead{via: slices.Compact(via), askedAt: t.Now()}
 	t.ahead[inc] = ahead
 	t.do.List(callstore.Share{Of: inc, Via: ahead.via}, func(found *callstore.Listing) {
-		if ahead.found = found; found == nil {
+		if ahead.found = found; found == nil && t.ahead[inc] == ahead {
 			delete(t.ahead, inc)
 		}
 		t.Reconcile()
@@ -54,6 +54,16 @@ func (t *Takeover) likelyShare(inc ident.Incarnation) []netip.Addr {
 		}
 	}
 	return slices.Concat(t.Plan.Without(inc).Share(t.Self), t.Plan.Without(lost...).Share(t.Self))
+}
+
+// outgrown reports whether a suspect's list falls short, because many more have been suspected since.
+func (t *Takeover) outgrown(inc ident.Incarnation) bool {
+	lost := t.lostWith(inc)
+	return len(lost) > fewLost && t.ahead[inc].lacks(t.Plan.Without(lost...).Share(t.Self))
+}
+
+func (a *listAhead) lacks(share []netip.Addr) bool {
+	return slices.ContainsFunc(share, func(ip netip.Addr) bool { return !slices.Contains(a.via, ip) })
 }
 
 // standingBy returns the addresses of which this server is a standby. It can inherit no others if each address of the lost
@@ -86,7 +96,7 @@ func (t *Takeover) takeListAhead(inc ident.Incarnation) *callstore.Listing {
 		return nil
 	case slices.ContainsFunc(ahead.found.Calls, func(o callstore.Listed) bool { return o.Offered }):
 		return nil // It may have been claimed and ended after the fence, and the order to that effect sent to the lost server.
-	case slices.ContainsFunc(t.Plan.Share(t.Self), func(ip netip.Addr) bool { return !slices.Contains(ahead.via, ip) }):
+	case ahead.lacks(t.Plan.Share(t.Self)):
 		return nil
 	}
 	ahead.found.LastAlive = final.LastAlive

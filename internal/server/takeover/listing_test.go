@@ -57,8 +57,11 @@ func TestTheListsAheadOfASitesLossHoldTheWholeShare(t *testing.T) {
 	for _, inc := range site {
 		s.Suspected(inc)
 	}
+	for _, inc := range site[:fewLost] { // They were suspected before it was clear what is lost.
+		s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: inc})
+	}
 	share := s.Plan.Without(site...).Share(s.Self)
-	for _, inc := range site[fewLost:] {
+	for _, inc := range site {
 		if slices.ContainsFunc(share, func(ip netip.Addr) bool { return !slices.Contains(lists[inc], ip) }) || len(lists[inc]) > 2*len(share) {
 			t.Errorf("the calls of %d were listed by %v, for the share %v", inc, lists[inc], share)
 		}

@@ -69,3 +69,18 @@ func TestAHangUpThatWaitsForAnElectionAndDiesWithItsOwnerIsBilledToASecond(t *te
 func TestSeedsOfThoseTwoStories(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{"a BYE waited behind a write that was slow both ways": {8140015328}, "a link gave a question to an anchor up": {8140029451}})
 }
+
+// The end keeps a transaction for 32 s, and then takes its copy for a new request whose CSeq is not new.
+func TestNoCopyOfAProbeFollowsALongOutage(t *testing.T) {
+	var times []time.Duration
+	for d := time.Duration(0); d < 700*time.Millisecond; d += packetTime {
+		times = append(times, d)
+	}
+	tellEach(t, Plan{}, times, func(s *stage, after time.Duration) {
+		caller, callee := s.heldByCallee()
+		s.pause(3*time.Second + after)
+		s.world.faults.strike(Fault{Kind: Blackout, For: 40 * time.Second}, s.world.nodes[0])
+		s.pause(42 * time.Second)
+		s.hangUp(caller, callee)
+	})
+}

@@ -227,10 +227,17 @@ func (s *street) log(event trace.Event) {
 	switch {
 	case event.Path != nil:
 		s.end(event.Path.End).anchor = event.Path.Anchor
-	case event.DialogError == nil || event.DialogError.Kind == "cseq": // The judge checks CSeq before the network reorders.
+	case event.DialogError == nil || event.DialogError.Kind == "cseq" && !repeatsProbe(event.DialogError): // The judge checks CSeq before the network reorders.
 	default:
 		s.world.fail("an end saw a wrong %s: %s", event.DialogError.Kind, event.DialogError.Detail)
 	}
+}
+
+// repeatsProbe reports whether an end took the copy of an OPTIONS for a new request, having forgotten the first.
+func repeatsProbe(e *trace.DialogError) bool {
+	var seq, last uint32
+	_, err := fmt.Sscanf(e.Detail, "OPTIONS with CSeq %d came after CSeq %d", &seq, &last)
+	return err == nil && seq == last
 }
 
 func (s *street) end(id trace.EndID) *end {

@@ -32,6 +32,7 @@ type request struct {
 
 	secret  []byte    // The body, if that is not to be stored.
 	yieldAt time.Time // When a digit gives way to the BYE.
+	firstAt time.Time // When this owner first sent it under its present CSeq.
 	// held says that a digit has found no connection. It waits for a new one until heldUntil.
 	held      bool
 	heldUntil time.Time
@@ -123,7 +124,7 @@ func (q *Queue) settle(s Side) {
 	if s.Path.Searching() && s.Now.Before(r.heldUntil) {
 		return
 	}
-	r.heldUntil = time.Time{}
+	r.heldUntil, r.firstAt = time.Time{}, time.Time{}
 	if s.Out != nil && !s.Out.first() && !s.Out.Proceeding {
 		return // It would overtake a re-INVITE whose first copy was lost, which the end would then refuse.
 	}
@@ -155,8 +156,19 @@ func (r *request) probes(l *Leg) bool {
 	return l.State == Up && (r.Method == sipgo.OPTIONS || r.Method == sipgo.INFO && len(r.Content.Body) == 0)
 }
 
+// forgotten reports whether faults have prolonged the request past the time for which its end keeps the transaction
+// (RFC 3261 §17.2.2), so that a copy would be a new request with a used CSeq. A BYE or a CANCEL then gets 481, and a
+// digit must not be played twice.
+func (r *request) forgotten(now time.Time) bool {
+	return now.Sub(r.firstAt) >= txn.Timeout && r.Method != sipgo.BYE && r.Method != sipgo.CANCEL && r.Digit == nil
+}
+
 func (r *request) send(s Side) {
 	if r.lostSecret() {
+		return
+	}
+	if r.firstAt = cmp.Or(r.firstAt, s.Now); r.forgotten(s.Now) { // It goes again under a new number.
+		r.Client, r.Credentials = txn.Client{Method: r.Method}, credentials{}
 		return
 	}
 	d, content := cmp.Or(r.Fork, &s.Dialog), r.Content

@@ -103,7 +103,8 @@ In the last run two calls had gaps of 210 and 219 ms in a surge of 5,000 calls a
 
 That tone was due in a second in which the cluster refused new messages. The store's leader had been cut off for 7.6 s. As it returned it logged that no majority had a disk for sound, and the new leader undid that 1.0 s later.
 Probably `watcher.round` in internal/sounds/keeper/health.go had counted two rounds of the cut while it still led, and its write waited for the cut's end. That code is as in b9838188.
-A script that cut the leader off 26 times on this build and 13 times on that one never showed it, so **this bug is open and has no test**.
+A script that cut the leader off 26 times on this build and 13 times on that one never showed it, and the bug had no test at the time.
+`TestALeaderThatIsCutOffRefusesNoMessageOnItsReturn` now shows that cause, and it is fixed. Resetting the count at the loss of the lead would not have been enough, since the write was already waiting. So a round that may lead to a refusal begins only once a majority has answered a read.
 
 ## The reader's own changes
 

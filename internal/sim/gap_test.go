@@ -66,8 +66,10 @@ func TestAHangUpThatWaitsForAnElectionAndDiesWithItsOwnerIsBilledToASecond(t *te
 	})
 }
 
-func TestSeedsOfThoseTwoStories(t *testing.T) {
+func TestSeedsOfTheseStories(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{"a BYE waited behind a write that was slow both ways": {8140015328}, "a link gave a question to an anchor up": {8140029451}})
+	replaySeeds(t, drawLoans, map[string][]uint64{"a callee's 200 went to a duplicate of its call": {47000132}})
+	replaySeeds(t, DrawNeighbours, map[string][]uint64{"a callee on a connection answered as a server was lost": {47000106}})
 }
 
 // The end keeps a transaction for 32 s, and then takes its copy for a new request whose CSeq is not new.
@@ -82,5 +84,31 @@ func TestNoCopyOfAProbeFollowsALongOutage(t *testing.T) {
 		s.world.faults.strike(Fault{Kind: Blackout, For: 40 * time.Second}, s.world.nodes[0])
 		s.pause(42 * time.Second)
 		s.hangUp(caller, callee)
+	})
+}
+
+// The caller has had no response, so its next copy begins the call anew at the heir, until the store says that it exists.
+func TestAnAnswerThatReachesADuplicateOfItsCallIsPassedOn(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{2 * time.Second, 2200 * time.Millisecond, 2400 * time.Millisecond}, func(s *stage, outage time.Duration) {
+		w := s.world
+		s.bob.server = s.alice.server
+		s.bob.registration.Register(trace.Retry)
+		s.pause(time.Second)
+		w.street.dropped = "SIP/2.0 1"
+		caller := s.dial(s.alice, bob)
+		callee := s.mustRing(caller, s.bob)
+		s.pause(400 * time.Millisecond) // The next copy then comes in the outage, just before the 200.
+		w.faults.strike(Fault{Kind: Crash}, w.incarnations[s.owned().Owner].node)
+		w.store.ledgerStalled = w.now + time.Second
+		s.pause(400 * time.Millisecond)
+		s.loseMajority(outage)
+		s.pause(700 * time.Millisecond)
+		callee.Answer()
+		s.connected(caller)
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+		if billed, lasted := s.billed(callee), callee.End.Ended.Sub(callee.Answered); (billed - lasted).Abs() > billingError {
+			w.fail("the callee was billed %v for %v", billed, lasted)
+		}
 	})
 }

@@ -1,6 +1,6 @@
 # About one seed in 5,000 gave a wrong bill
 
-**Open** in part: see [what is left](#what-is-left).
+**Fixed** for every seed that is known. The sections follow the order in which they were found.
 
 **Found by** the simulation at 1048c6f2, in eight seeds that no fix had seen. Fresh seeds and a lab with slow disks then found the others below.
 
@@ -118,7 +118,7 @@ The sixth was an error of the judge, as was one of 3,000 silent seeds.
 
 ## What is left
 
-Each of these bills is within its doubt. `go test -tags open ./internal/sim -run TestSeedsWhoseBillsCouldBeMorePrecise` shows them.
+Each of these bills is within its doubt. They were open at the time, and later sections close them.
 
 - In 70196093 a callee's leg is 1.5 s short, with a doubt of 2.2 s. Both servers were drained, and two copies of its 200 never reached the owner. The judge sees no fault at the first, and so allows no doubt.
 - Harsh 70012490 has a needless doubt of 9.7 s on a transfer's target. Its leg was made 9 s before the phone had its INVITE, with a blackout between, and the doubt reaches back to then. An heir may not know when an INVITE first left, so that time cannot simply take its place.
@@ -175,9 +175,13 @@ Taking more than 0.35 s off would bill an end that hung up in the fault over a s
 
 ### Two of 36,000 seeds from 8140000000
 
-Both are open, and neither is traced.
+Both are traced, as is loan 47000132, and each is now a story in internal/sim/gap_test.go. Neighbour 47000106 had stopped failing, and was never traced.
 
-| Seed | What happened |
-|---|---|
-| 8140015328 | A server crashed just before a hang-up, and another 0.8 s after it. The call is billed 0.9 s long, with a doubt of 1.7 s that the judge finds needless. |
-| 8140029451 | A callee answered as the store lost its majority, and a crash followed. The call is 1.3 s shorter than could be known, and its doubt covers that. |
+| Seed | Cause | Change |
+|---|---|---|
+| 8140029451, 1.3 s short | After an outage the owner asked a callee's anchor for a report. The link to that server had been stuck for over a second, and gave the question up with all else that waited. The holder crashed a second later with what it had heard. In the story the bill was 3.9 s short. | A question to another server is asked three times, 0.3 s apart, until a report comes. |
+| The same story with a sound link, 1.4 s short | A holder reported just after a suspension, and was lost later. Once the heir had heard nothing, the suspension was taken for the moment at which the anchor had been lost. The rule against that asked for a holder that had stopped listening, which a suspended one does not. | A report from after the lapse is enough. |
+| Loan 47000132, a callee's leg 1.9 s short | The caller's repeated INVITE began the call anew at the heir, before the claim. That duplicate took the callee's kept 200, and was dropped with it. | A duplicate passes on every message that it has taken. |
+| 8140015328, a doubt that the judge found needless | A BYE's save waited behind another write, which was 0.5 s late in each direction. The owner then crashed with the BYE and both anchors. An end that had hung up a second later would have left the same evidence, so the doubt is right. | The judge was wrong: it allowed for one slow hop. It now allows for each that began within 0.6 s of the hang-up. |
+
+I first took the last for an election. It was none, but the story for that guess showed that the judge also overlooked an election that was already under way at a hang-up. In its 55 timings the bill is within a second.

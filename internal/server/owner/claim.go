@@ -130,7 +130,7 @@ func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, owned cluster.Owned,
 // waits for its turn, or for a message from an end.
 func (o *Owner) startAdopted(c *hosted, b takeover.Bid) {
 	if duplicate := o.calls[c.id]; duplicate != nil { // Its INVITE was repeated to this server, and is not admitted.
-		o.drop(duplicate)
+		o.dropDuplicate(duplicate)
 	}
 	c.busy, c.queue = true, []call.Event{b.Adopted}
 	waitedFrom := b.Adopted.Back

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -25,7 +26,7 @@ type locating struct {
 	request  *sipgo.Request
 	exact    bool // It takes no look-up that may be stale.
 	premises []registrar.Premise
-	endings  []call.Event // What has happened to the caller since its INVITE.
+	endings  []call.Event // What has happened since its INVITE, for the call that may take its place.
 }
 
 func (o *Owner) locate(c *hosted, phone call.Phone) {
@@ -74,7 +75,7 @@ func (c *hosted) rely(on registrar.Premise) bool {
 func (c *hosted) keepEnding(event call.Event) {
 	switch event := event.(type) {
 	case call.Received:
-		if event.Message.CSeq().MethodName == sipgo.INVITE {
+		if request, is := event.Message.(*sipgo.Request); is && request.IsInvite() {
 			return
 		}
 	case call.FlowFailed, call.HangUp, call.Refused:
@@ -86,12 +87,19 @@ func (c *hosted) keepEnding(event call.Event) {
 	}
 }
 
+// dropDuplicate gives up a call that a repeated INVITE began anew. The messages that it took were for the stored call, which
+// dates an answer or a hang-up by their first copies.
+func (o *Owner) dropDuplicate(c *hosted) {
+	c.queue = slices.Concat(c.endings, c.queue)
+	o.drop(c)
+}
+
 // beginAgain replaces a call whose first save has found a look-up stale.
 func (o *Owner) beginAgain(stale *hosted) {
 	staleLookups.Inc()
 	stale.queue = nil
 	o.drop(stale)
 	c := o.open(stale.id, stale.request, stale.invite, stale.emergency)
-	c.exact, c.heir, c.queue = true, stale.heir, append(c.queue, stale.endings...)
+	c.exact, c.heir, c.queue, c.endings = true, stale.heir, append(c.queue, stale.endings...), stale.endings
 	o.run(c)
 }

@@ -154,6 +154,8 @@ func (o *Owner) refused(c *hosted, err error) {
 		})
 	default: // The INVITE was a retransmission, and the call's owner repeats its last response.
 		c.queue = append(c.queue, call.Received{Message: c.invite.Message, Flow: c.invite.Flow, At: c.invite.At})
+		o.dropDuplicate(c)
+		return
 	}
 	o.drop(c)
 }

@@ -133,7 +133,7 @@ func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
 		offer(in.lampLoop, "lamp", 2*lampBacklog, func() { in.lamps.FromPeer(from, *message.Lamps) })
 		return
 	}
-	if message.Copy != nil || message.Copied != nil { // Holds and hang-ups wait for these, on a server that may not be busy.
+	if message.Urgent() {
 		in.loop.Hurry(func() { in.server.FromPeer(from, message) })
 		return
 	}

@@ -21,6 +21,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
 	"stayline/internal/server"
+	"stayline/internal/server/holder"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/lamps"
@@ -118,7 +119,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		Office: in, Seal: in.seal, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.stalled = true; in.holder.AskReplacement(n.boot()) },
 		Landmarks:      &n.landmarks, Ping: n.ping,
-		Hearing: in.relay.hearing, Silence: in.relay.silence,
+		Hearing: in.relay.hearing, Silence: in.relay.silence, Undelivered: w.undelivered(),
 		SamplePhones: func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			in.lookups++
@@ -128,6 +129,13 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	in.setView(view)
 	w.store.mirror(n, in.renewer, in.setView)
 	return in
+}
+
+func (w *world) undelivered() holder.Undelivered {
+	if !w.plan.AsksHolders {
+		return nil
+	}
+	return func(_ netip.Addr, _ []ident.CallID, done func(map[ident.CallID]bool)) { done(nil) }
 }
 
 func (in *incarnation) setView(view *cluster.View) {

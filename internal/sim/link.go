@@ -61,7 +61,11 @@ func (l *link) transmit() {
 func (l *link) deliver(messages [][]byte) {
 	for _, data := range messages {
 		message, to := decode[peer.Message](data), l.to
-		to.loop.Post(func() {
+		post := to.loop.Post
+		if message.Urgent() {
+			post = to.loop.Hurry
+		}
+		post(func() {
 			if message.Lamps != nil {
 				to.lamps.FromPeer(l.from.self.Incarnation, *message.Lamps)
 				return

@@ -54,6 +54,7 @@ type thread struct {
 	frozen    int           // The number of freezes in force.
 	thawedAt  time.Duration // When the last ends.
 	ended     bool
+	lag       time.Duration // How long all that is not hurried waits, if a story starves the thread.
 	// begun has the rest of a handler that a freeze interrupted. Nothing overtakes that.
 	begun, urgent, backlog []func()
 }
@@ -63,8 +64,10 @@ func (t *thread) Now() time.Time { return epoch.Add(t.scheduler.now) }
 func (t *thread) Post(f func()) { t.later(0, f) }
 
 // Hurry overtakes what has waited for a frozen thread.
-func (t *thread) Hurry(f func()) {
-	t.scheduler.after(0, func() {
+func (t *thread) Hurry(f func()) { t.HurryAfter(0, f) }
+
+func (t *thread) HurryAfter(d time.Duration, f func()) {
+	t.scheduler.after(d, func() {
 		if t.ended || t.frozen == 0 {
 			t.do(f)
 		} else {
@@ -91,7 +94,7 @@ func (t *thread) Each(n int, f func(i int)) {
 	}
 }
 
-func (t *thread) later(d time.Duration, f func()) { t.scheduler.after(d, func() { t.do(f) }) }
+func (t *thread) later(d time.Duration, f func()) { t.scheduler.after(d+t.lag, func() { t.do(f) }) }
 
 // do runs f now, when the thread thaws, or never.
 func (t *thread) do(f func()) {

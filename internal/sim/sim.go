@@ -64,6 +64,8 @@ type Plan struct {
 	Followed bool
 	// Unfinished keeps the cluster at the lowest level, as in an upgrade that has not been finished.
 	Unfinished bool
+	// AsksHolders has an heir ask before a claim whether connections hold any of the lost owner's messages. None ever does.
+	AsksHolders bool
 	// MaxCalls is each server's limit, if it is to be met.
 	MaxCalls int
 	// Calls names the stories that are played, at the same time.

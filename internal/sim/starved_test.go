@@ -108,3 +108,28 @@ func TestASessionIsTimedFromItsRefreshAndNotFromTheSaveThatHeldThatUp(t *testing
 		s.hangUpSlowly(caller, callee)
 	})
 }
+
+func TestAStarvedHeirClaimsAheadOfItsOtherWork(t *testing.T) {
+	const lag = 400 * time.Millisecond
+	tellIn(t, Plan{AsksHolders: true}, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.pause(2 * time.Second)
+		lost := s.owner()
+		w.faults.strike(Fault{Kind: Crash}, lost.node)
+		s.await(patience, func() bool { return w.store.view.Fenced(lost.self.Incarnation) })
+		fencedAt := w.now
+		for _, in := range w.incarnations {
+			in.loop.lag = lag
+		}
+		s.await(patience, func() bool { return s.owner() != lost })
+		if took := w.now - fencedAt; took >= lag {
+			s.broken("the claim followed the fence by %v", took)
+		}
+		for _, in := range w.incarnations {
+			in.loop.lag = 0
+		}
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+	})
+}

@@ -27,6 +27,8 @@ type Loop interface {
 	Post(f func())
 	// Hurry is Post for leases and takeovers. f goes ahead of all that was merely posted.
 	Hurry(f func())
+	// HurryAfter is Hurry after a short wait.
+	HurryAfter(d time.Duration, f func())
 	// After runs f on the loop. Both After and cancel are called on the loop; f never runs after cancel.
 	After(d time.Duration, f func()) (cancel func())
 	// Behind reports whether so much waits that work is worth gathering for Each. It is called on the loop.
@@ -81,6 +83,9 @@ func (l *Real) Post(f func()) { l.Offer(f, queue.NoLimit) }
 
 // Hurry implements Loop.
 func (l *Real) Hurry(f func()) { l.urgent.Add(f, queue.NoLimit) }
+
+// HurryAfter implements Loop.
+func (l *Real) HurryAfter(d time.Duration, f func()) { time.AfterFunc(d, func() { l.Hurry(f) }) }
 
 // Offer is Post for input from the network: it drops f and returns false when limit functions already wait.
 func (l *Real) Offer(f func(), limit int) bool {

@@ -49,6 +49,12 @@ type Message struct {
 	Kept     *Kept           `cbor:"241,keyasint,omitzero" level:"4"`
 }
 
+// Urgent reports whether it goes ahead of the receiver's other work. Holds and hang-ups wait for the copies, on a server that
+// may not be busy, and a takeover's claims wait for the deliveries.
+func (m *Message) Urgent() bool {
+	return m.Copy != nil || m.Copied != nil || m.AskDelivery != nil || m.Delivered != nil
+}
+
 // Invitation asks the receiver to draw an address that the sender will then hand over. With a Progress, it is the answer.
 type Invitation struct {
 	IP       netip.Addr       `cbor:"1,keyasint"`

@@ -20,6 +20,6 @@ func (a *Addresses) AnswerDelivery(question peer.Delivery, answer func(peer.Deli
 	}
 	a.Undelivered(question.IP, question.Calls, func(calls map[ident.CallID]bool) {
 		question.Calls = slices.DeleteFunc(question.Calls, func(id ident.CallID) bool { return calls[id] })
-		a.Loop.Post(func() { answer(question) })
+		a.Loop.Hurry(func() { answer(question) })
 	})
 }

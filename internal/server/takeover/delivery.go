@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -69,17 +70,17 @@ func (t *Takeover) claimRound(l *loss, bids []*pending) {
 		t.do.AskDelivery(t.Plan.Holder(ip), peer.Delivery{Lost: l.account.Lost, IP: ip, Calls: asked[ip]})
 	}
 	before := t.View
-	t.Loop.After(claimAfter, func() {
-		t.Loop.Hurry(func() {
-			for _, b := range bids {
-				if len(t.awaitedAt(b)) > 0 {
-					t.followMoves(b.listed, before)
-				}
+	next := sync.OnceFunc(func() {
+		for _, b := range bids {
+			if len(t.awaitedAt(b)) > 0 {
+				t.followMoves(b.listed, before)
 			}
-			t.claimClear(bids)
-			t.claimRound(l, bids)
-		})
+		}
+		t.claimClear(bids)
+		t.claimRound(l, bids)
 	})
+	t.Loop.After(claimAfter, func() { t.Loop.Hurry(next) })
+	t.Loop.HurryAfter(claimBy, next)
 }
 
 // followMoves reopens a waiting call's audio if one of its addresses has a new holder, since no owner would.

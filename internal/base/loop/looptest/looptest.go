@@ -29,6 +29,9 @@ func (l *Loop) Post(f func()) { l.After(0, f) }
 // Hurry implements loop.Loop.
 func (l *Loop) Hurry(f func()) { l.Post(f) }
 
+// HurryAfter implements loop.Loop.
+func (l *Loop) HurryAfter(d time.Duration, f func()) { l.After(d, f) }
+
 // After implements loop.Loop.
 func (l *Loop) After(d time.Duration, f func()) func() {
 	t := &timer{at: l.now.Add(max(d, 0)), f: f}

@@ -42,7 +42,15 @@ Two wrong guesses cost less. A drain marks every save as an offer, so an offer c
 **What is left.**
 
 - While the store takes no writes, nobody takes a lost server's calls over. An unsaved call waits for that as a saved one does.
-- A record is lost if every server is lost before the store works again, and the owner's disk has taken no write either. No place is then left for it.
 - If every server is lost and the ledger has an older version of the call, the record is made from that version.
 - A handover that was begun just before the store stopped holds up its call's signalling, as it does for any call.
 - The events of an unsaved call, and its place in the limits, come when the store is back. Its other legs pass the limits until then.
+
+## When no place is left for the record
+
+A record is lost if the store takes no write, the owner's disk takes none, and every server is lost before either works again.
+
+No design that lets the call go out can keep it. Take two runs with those faults, one with the call and one without. The members' disks and the owner's have taken no write in either, and the servers' memory is gone in both. So the cluster that starts again is the same, and makes the same records in both. It must make none in the second, and so makes none in the first.
+The only other rule is to send nothing before some disk has the call, and then nobody reaches the emergency service in such a fault. That is worse than a missing record, which the carrier still has.
+
+One place is unused: another server's disk may still take writes. Keeping the record there too would narrow the case to that in which no disk at all does, and the proof covers only that. It is not built.

@@ -74,8 +74,15 @@ so a stall that goes on still counts twice its length. The holder cuts down what
 
 The price shows with half the need or less: with the first four changes, 4 of 10 runs with at most 0.9 cores had one false takeover, against 1 of 10 before. Those runs lost hundreds of calls either way.
 
+## Claims go first
+
+A lost server's calls were claimed after 7 to 13 s. The list and the claim were already urgent, in the loop and in the store. But before it claims, an heir asks each holder whether a connection still has a message of the lost owner's. That question, its answer at the holder, that answer at the heir, and the timer of each round all waited in the loops' ordinary queues.
+
+The three messages are now hurried. The timer of 40 ms still waits its turn, since it leaves the loop to the anchors' orders, but a second one goes ahead of everything after 250 ms.
+With loops that are 400 ms behind, the simulation's claim followed the fence by 480 ms, and now does by under 400 ms (`TestAStarvedHeirClaimsAheadOfItsOtherWork`).
+
 ## What is left
 
-- Saves take 3 to 9 s, and a lost server's calls are claimed after 7 to 13 s. Claims do not yet go first.
+- Saves take 3 to 9 s.
 - We read two of the calls that were still lost. One was placed as the starvation began, and fell silent just after its answer; its anchor probably waited for a save. The other was a carrier's request to the lost server, which no heir answered in 32 s.
 - Audio still shares the collector's stops with the rest of its process. Those lasted up to 240 ms in a trace. Only a process of its own would end that.

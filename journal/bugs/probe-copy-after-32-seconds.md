@@ -10,4 +10,6 @@
 
 **Fix.** A request that first left 32 s ago goes again under a new CSeq. A BYE and a CANCEL keep theirs, since a late copy gets 481, and so does a digit, which must not be played twice.
 
+**What is left.** Another overloaded run had such copies of OPTIONS and PRACK before any fault, with messages seconds late. A request's last regular copy leaves after 31.5 s, so one that is delayed by 0.5 s more than the first finds the transaction gone. RFC 3261 has that race, and the end answers 500. That run was not traced.
+
 **Test.** `TestNoCopyOfAProbeFollowsALongOutage`. Every run of the simulation now fails on such an OPTIONS.

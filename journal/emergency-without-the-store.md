@@ -9,7 +9,7 @@
 2. After 1.5 s with the lease and without an answer, the spool sends the write to every other server. Once one has confirmed it, the spool answers the write itself. Later writes go the same way at once, and are merged while they wait.
 3. When the ledger has them all, the copies are withdrawn.
 4. If the server is lost and the ledger has an older version, the heir takes the copy in its place. If the ledger has none, every server tries to admit the copy. The ledger lets one, which then claims the call under epoch 2.
-5. For a call that the ledger has never had, the server also keeps a sealed record on its disk, without waiting for that. A later incarnation stores it if the archives and the ledger have nothing under that id.
+5. For a call that the ledger has never had, each server also keeps a sealed record on its disk, without waiting for that. A later incarnation stores it if the archives and the ledger have nothing under that id.
 
 A new call goes ahead only on the server that holds the address to which its INVITE came. That server must have issued the INVITE's challenge since it got the address, or have held the address for 32 s. So no other server has had the INVITE.
 For that reason an emergency call now starts where it arrives, also on a server that drains.
@@ -48,9 +48,8 @@ Two wrong guesses cost less. A drain marks every save as an offer, so an offer c
 
 ## When no place is left for the record
 
-A record is lost if the store takes no write, the owner's disk takes none, and every server is lost before either works again.
+At first only the owner wrote the record to its disk, and the loss of every server with that one disk was called unavoidable. Writing the proof showed that it was not, since the other servers have the copy, and disks. Each now writes the record too.
+A server that was lost early has an older version, so its file waits a minute for the owner's. If the owner's never comes, the record ends where that version does. `TestAnUnsavedCallsRecordOutlivesEveryServerOnAnyDisk` plays both cases.
 
-No design that lets the call go out can keep it. Take two runs with those faults, one with the call and one without. The members' disks and the owner's have taken no write in either, and the servers' memory is gone in both. So the cluster that starts again is the same, and makes the same records in both. It must make none in the second, and so makes none in the first.
+A record is still lost if the store takes no write, no server's disk takes one, and every server is lost before any of them works again. No design that lets the call go out can keep it. Take two runs with those faults, one with the call and one without. No disk has taken a write in either, and all memory is gone in both. So the cluster that starts again is the same, and makes the same records. It must make none in the second run, and so makes none in the first.
 The only other rule is to send nothing before some disk has the call, and then nobody reaches the emergency service in such a fault. That is worse than a missing record, which the carrier still has.
-
-One place is unused: another server's disk may still take writes. Keeping the record there too would narrow the case to that in which no disk at all does, and the proof covers only that. It is not built.

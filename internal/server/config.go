@@ -64,7 +64,7 @@ type Config struct {
 	Trunks      Trunks
 	Connections holder.Connections // Nil where there are no sockets.
 	Undelivered holder.Undelivered // Likewise.
-	SpoolDisk   spool.Disk         // Likewise where there is no disk.
+	SpoolDisk   spool.Disk
 	SendSIP     func(sip.Packet)
 	SendPeer    func(to ident.Incarnation, message peer.Message)
 	Locate      func(phone call.Phone, done func([]registrar.Contact, error))

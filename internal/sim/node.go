@@ -42,6 +42,7 @@ type node struct {
 	alarm   alarm
 	current *incarnation // The last that it started.
 
+	disk      *disk // Only stories give it one.
 	landmarks health.Landmarks
 	pings     bool // Ends answer its pings. Only stories set it.
 
@@ -49,6 +50,22 @@ type node struct {
 	deafAt, muteAt time.Duration // Since when there has been one.
 	lagUntil       time.Duration // Until when the network holds what it has sent to other servers.
 }
+
+// disk is a spool.Disk that outlasts a crash. A nil one takes no write.
+type disk struct{ files map[ident.CallID][]byte }
+
+func (d *disk) Put(id ident.CallID, file []byte) {
+	switch {
+	case d == nil:
+	case file == nil:
+		delete(d.files, id)
+	default:
+		put(&d.files, id, file)
+	}
+}
+
+// Put implements spool.Disk.
+func (n *node) Put(id ident.CallID, file []byte) { n.disk.Put(id, file) }
 
 func (n *node) ping(_ netip.Addr, answered func()) {
 	if f := n.world.faults; n.pings && !slices.Contains(f.unheard, n) && !slices.Contains(f.unhearing, n) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -202,4 +203,43 @@ func TestSeedsOfUnsavedEmergencyCalls(t *testing.T) {
 			t.Errorf("seed %d: %v\n%+v", seed, err, plan)
 		}
 	}
+}
+
+// Another server's disk may be older than the owner's, as when that server was lost first.
+func TestAnUnsavedCallsRecordOutlivesEveryServerOnAnyDisk(t *testing.T) {
+	tellEach(t, Plan{Office: true}, []bool{false, true}, func(s *stage, ownersWorks bool) {
+		w := s.world
+		servers := w.nodes[:w.plan.Servers]
+		w.store.savesStalled = w.now + time.Hour
+		caller, service := s.callHelp()
+		owner := s.runner().node
+		other := servers[(slices.Index(servers, owner)+1)%len(servers)]
+		if other.disk = new(disk); ownersWorks {
+			owner.disk = new(disk)
+		}
+		s.answerHelp(caller, service)
+		if s.pause(3 * time.Second); ownersWorks {
+			other.crash()
+		}
+		s.pause(3 * time.Second)
+		s.endHelp(caller, service)
+		s.pause(time.Second)
+		w.faults.strike(Fault{Kind: PowerCut, For: 2 * time.Second}, owner)
+		s.pause(time.Second)
+		w.store.savesStalled = 0
+		s.within(2*time.Minute, "a record", func() bool {
+			for _, n := range []*node{other, owner} {
+				if n.disk == nil || n.current == nil || !n.current.loop.running() || n.current.server == nil {
+					continue
+				}
+				for id, file := range n.disk.files {
+					if err := n.current.server.RecoverRecord(id, file); err != nil {
+						s.broken("%v", err)
+					}
+				}
+			}
+			return len(w.judge.records) > 0
+		})
+		s.expectOneRecord()
+	})
 }

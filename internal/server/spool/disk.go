@@ -1,6 +1,8 @@
 package spool
 
 import (
+	"time"
+
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
@@ -16,21 +18,19 @@ type Disk interface {
 	Put(id ident.CallID, file []byte)
 }
 
-// writeDown keeps the record that the call would have if this server were lost now. A call that the ledger has gets one anyway.
-func (s *Spool) writeDown(latest peer.Spooled) {
+// writeDown keeps the record that the call would have if its owner were lost now. A call that the ledger has gets one anyway.
+// Each server with a copy does so, since the owner's disk may take no write. Only their files have an At.
+func (s *Spool) writeDown(latest peer.Spooled, owner ident.NodeName) {
 	id := latest.Call.ID
-	if s.cfg.Disk == nil {
-		return
-	}
-	if latest.Stored || s.lines[id].version.Admitted() {
-		s.cfg.Disk.Put(id, nil)
-		return
-	}
 	if latest.Record == nil {
 		lost := call.WriteOff{ID: id, Epoch: 1, Summary: latest.Call.Summary, Why: routing.ServerLost, Adopted: &call.Adopted{LastAlive: latest.At}}
-		latest.Record = lost.Record(s.cfg.Name, latest.At)
+		latest.Record = lost.Record(owner, latest.At)
 	}
-	s.cfg.Disk.Put(id, s.Seal(id, codec.Encode(peer.Spooled{Call: cluster.Owned{ID: id, Owner: s.cfg.Self}, Record: latest.Record})))
+	file := peer.Spooled{Call: cluster.Owned{ID: id, Owner: latest.Call.Owner}, Record: latest.Record}
+	if file.Call.Owner != s.cfg.Self {
+		file.At = latest.At
+	}
+	s.cfg.Disk.Put(id, s.Seal(id, codec.Encode(file)))
 }
 
 // Recover stores the record in a file of the Disk, once its writer's takeover is over and no server has a copy. The caller must
@@ -41,11 +41,19 @@ func (k *Keeper) Recover(id ident.CallID, file []byte) error {
 		return err
 	}
 	left, err := codec.Decode[peer.Spooled](plain)
-	if err == nil && k.takenOver(left.Call.Owner) && k.copies[id] == nil && k.cfg.Now().Sub(k.began) > copiesCome {
+	wait := copiesCome
+	if !left.At.IsZero() {
+		wait = ownerReturns
+	}
+	if err == nil && k.takenOver(left.Call.Owner) && k.copies[id] == nil && k.cfg.Now().Sub(k.began) > wait {
 		k.Store.Save([]callstore.Write{{Owned: left.Call, Record: left.Record, Done: true}}, func([]callstore.Saved, error) {})
 	}
 	return err
 }
 
-// copiesCome is how long a new server may take to get the copies that others keep.
-const copiesCome = 5 * shareEvery
+const (
+	// copiesCome is how long a new server may take to get the copies that others keep.
+	copiesCome = 5 * shareEvery
+	// ownerReturns is how long another server's file waits for the owner's, which may be newer.
+	ownerReturns = time.Minute
+)

@@ -53,7 +53,7 @@ func (k *Keeper) Take(from ident.Incarnation, latest peer.Spooled) {
 	switch old := k.copies[id]; {
 	case latest.Stored:
 		if old != nil && old.Call.Owner == from {
-			delete(k.copies, id)
+			k.drop(id)
 		}
 	case from != owner && (k.settled[id] > 0 || old != nil && (old.admitting || !latest.At.After(old.At))):
 	default:
@@ -61,12 +61,20 @@ func (k *Keeper) Take(from ident.Incarnation, latest peer.Spooled) {
 			k.learn(id, owner, latest.Call.Epoch)
 		}
 		k.copies[id] = &kept{Spooled: latest}
+		if latest.Call.Epoch <= 1 && (latest.Value != nil || latest.Record != nil) { // Else the ledger has had it.
+			k.writeDown(latest, k.cfg.View.Servers[owner].Name)
+		}
 		if from == owner {
 			k.cfg.SendPeer(owner, peer.Message{Kept: &peer.Kept{Call: id, Number: latest.Number}})
 		} else {
 			k.NoteView()
 		}
 	}
+}
+
+func (k *Keeper) drop(id ident.CallID) {
+	delete(k.copies, id)
+	k.cfg.Disk.Put(id, nil)
 }
 
 // UnknownSince returns the start of the oldest call that has long been missing from the ledger, or zero. No export is complete past that.
@@ -211,7 +219,7 @@ func (k *Keeper) goRound() {
 // settle drops the copy of a call that the ledger has, or has had.
 func (k *Keeper) settle(of cluster.Owned) {
 	if c := k.copies[of.ID]; c != nil && c.Call.Owner == of.Owner { // Else its heir has had to go on unsaved too.
-		delete(k.copies, of.ID)
+		k.drop(of.ID)
 	}
 	k.settled[of.ID] = withdrawals
 	k.goRound()

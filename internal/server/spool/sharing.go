@@ -55,7 +55,11 @@ func countDown(rounds map[ident.CallID]int, id ident.CallID) {
 
 func (s *Spool) spread(latest peer.Spooled) {
 	s.tellAll(latest)
-	s.writeDown(latest)
+	if id := latest.Call.ID; latest.Stored || s.lines[id].version.Admitted() {
+		s.cfg.Disk.Put(id, nil)
+	} else {
+		s.writeDown(latest, s.cfg.Name)
+	}
 }
 
 func (s *Spool) tellAll(latest peer.Spooled) {

@@ -30,7 +30,7 @@ const (
 type Config struct {
 	*part.Env
 	Store *callstore.Store
-	Disk  Disk // Nil where there is none.
+	Disk  Disk
 	// Suspended reports whether the server can send nothing.
 	Suspended func() bool
 	// Alone reports whether no other server can have had the INVITE of a call that is not admitted.

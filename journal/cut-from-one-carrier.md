@@ -47,9 +47,18 @@ Acting sooner means that a cut of 3 s can cost a server its only address, withou
 
 The probes changed the order of every run. Seed 70029858 of the harsh plans then failed on the judge's own error: it took a callee that had answered second in a ring group for a party that kept the call alive through a blackout.
 
-## What is left
+## Only our audio
 
-A cut that loses only the audio towards the carrier, or all packets towards a carrier that answers no probe of this server, is not found. The carrier's RTCP would show it, but only after two reports, which is 10 s.
+A cut that loses only the audio towards the carrier leaves one sign, which is the carrier's RTCP. A report then has no block, or the same highest sequence number as the last. If the anchor has sent 100 packets since the last report that showed any, the call tries another server, as it does for silence.
+
+Two things keep wrong guesses rare. A report that shows audio, from any call to the same host in the last 2 s, rules a cut out. And a trunk counts only once one of its reports has shown more than another, since a carrier that never fills in blocks would else be moved in every call.
+That is remembered for the trunk and not for the call, so that a call which begins in the cut is found too. A server that has started in the cut does not know it yet.
+
+The first report after a cut still shows some audio, so with a report every 5 s the silence lasts up to about 10 s, and not the 5 s of the other cuts. No server can know sooner. A carrier that says nothing of what it receives sends the same packets with the cut as without it, so no server can know at all.
+
+The relay's tests have the reports, and the simulation has the move. It has not been tried on real nodes.
+
+## What is left
 
 A needless move is not quite free. A carrier that takes audio only from the address that it was told hears nothing from its answer until the owner has acted on that. In a drain at full size that was 142 and 270 ms for one call.
 Those moves came from an heir that took an end in a pause for one that had never been heard. It now goes by the trunk's habit.

@@ -241,6 +241,8 @@ type Report struct {
 	Unfound time.Duration `cbor:"230,keyasint,omitempty" level:"4"`
 	// Silenced is for how long nothing has come to the address from the host of an Awaited end, if that looks like a cut.
 	Silenced time.Duration `cbor:"231,keyasint,omitempty" level:"4"`
+	// Unreceived says that an Awaited end's RTCP shows none of the audio that it has lately been sent.
+	Unreceived bool `cbor:"232,keyasint,omitempty" level:"4"`
 	// Trunk is the Spec's, for the anchor's own server.
 	Trunk string `cbor:"-"`
 

@@ -45,6 +45,18 @@ func TestAServerThatIsCutFromOneCarrierGivesUpItsAudio(t *testing.T) {
 	}
 }
 
+func TestACarrierThatReportsNoneOfOurAudioGetsItFromAnotherServer(t *testing.T) {
+	tellEach(t, Plan{}, []bool{false, true}, func(s *stage, pinned bool) {
+		s.moveAlice(pinned)
+		alice, carrier := s.call(s.alice, outside, s.carrier)
+		s.pause(3 * time.Second)
+		s.world.faults.hostCut = hostCut{s.nodeOf(carrier), s.carrier.address.Addr(), audioOut}
+		s.talkFor(20*time.Second, 11*time.Second, alice, carrier)
+		s.hangUp(carrier, alice)
+		s.nobodyWasReplaced()
+	})
+}
+
 func TestACallThatBeginsInACutOfAudioGetsItAtAnotherServer(t *testing.T) {
 	tell(t, func(s *stage) {
 		s.moveAlice(false)

@@ -52,7 +52,8 @@ type anchor struct {
 	countedAt            time.Duration // When its first packet after a gap can have been saved.
 	removed              bool          // By its owner.
 	awaitedAt            time.Duration
-	silenced             bool // By its last report.
+	silenced             bool          // By its last report.
+	unreceivedAt         time.Duration // Since when its end has got nothing from it.
 }
 
 func newRelay(in *incarnation) *relay {
@@ -169,6 +170,9 @@ func (r *relay) listen() {
 		a := r.anchors[at]
 		sending := r.hear(a)
 		r.tape(a)
+		if a.unreceivedAt = cmp.Or(a.unreceivedAt, now); !a.Awaited || !sending || !r.in.world.faults.hostCut.loses(audioOut, r.in.node, a.Remote) {
+			a.unreceivedAt = 0
+		}
 		if !r.in.held[at.Addr()] { // A standby reports nothing.
 			continue
 		}
@@ -249,7 +253,7 @@ func (r *relay) report(a *anchor) {
 		report.Quiet, report.Began, report.Packets, a.packets = now-a.heardAt, now-a.beganAt, a.packets, 0
 	}
 	report.Trunk, report.Silenced = a.Trunk, r.silenced(a)
-	a.silenced = report.Silenced > 0
+	a.silenced, report.Unreceived = report.Silenced > 0, a.unreceivedAt != 0 && now-a.unreceivedAt >= media.ReportEvery
 	r.complete(a, &report)
 	a.reportAt, a.flowing = now+media.ReportEvery, report.Flowing()
 	in.loop.Post(func() { in.server.Report(report) })

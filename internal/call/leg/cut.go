@@ -13,6 +13,7 @@ import (
 
 // A server may be cut from one carrier. Its probes find that if SIP is cut too, and the view then says that the trunk is
 // missed there. If only audio is cut, nothing tells that from an end that has been muted, except to try another server.
+// The same is done for a carrier whose RTCP says that it gets none of our audio.
 
 const (
 	// maxTrials bounds the silences for which one end is moved.
@@ -44,7 +45,7 @@ type trials struct {
 // since some calls have no audio at all.
 func (a *Audio) reportTrial(s Side, r *media.Report) {
 	heard := a.Quality.Packets > 0 || slices.ContainsFunc(s.Call.Legs(), func(l *Leg) bool { return l.Audio.Learnt.Source.IsValid() })
-	a.trials.silenced = min(r.Silenced, r.Listened) >= media.SilencedAfter && heard
+	a.trials.silenced = min(r.Silenced, r.Listened) >= media.SilencedAfter && heard || r.Unreceived
 	if a.Trial == NoTrial || r.Packets == 0 || a.Onward.IsValid() {
 		return
 	}

@@ -24,6 +24,9 @@ func (b Block) SSRC() uint32 { return binary.BigEndian.Uint32(b) }
 // Lost returns the packets missed since the stream began. Duplicates can make the field negative, which counts as none.
 func (b Block) Lost() uint32 { return uint32(max(0, int32(binary.BigEndian.Uint32(b[4:])<<8)>>8)) }
 
+// Highest returns the highest sequence number received, with its count of cycles.
+func (b Block) Highest() uint32 { return binary.BigEndian.Uint32(b[8:]) }
+
 // parts yields each part that has a sender. The last may be cut short.
 func (p RTCP) parts() iter.Seq[RTCP] {
 	return func(yield func(RTCP) bool) {
@@ -53,6 +56,11 @@ func (p RTCP) Blocks() iter.Seq[Block] {
 			}
 		}
 	}
+}
+
+// IsReport reports whether its first part is a sender or receiver report, and so has a block for each stream that has come.
+func (p RTCP) IsReport() bool {
+	return p.IsSenderReport() || len(p) >= receiverHeaderSize && p[1] == receiverReport
 }
 
 // IsSenderReport reports whether its first part is one.

@@ -68,6 +68,7 @@ type anchor struct {
 	permit     permit
 	allowance  allowance
 	awaited    awaited
+	receipts   receipts
 	reception  media.Reception
 	roundTrips packet.RoundTrips
 
@@ -139,7 +140,7 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, nam
 	}
 	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch || spec.Owner != old.Owner
 	if spec.Awaited != old.Awaited || a.state != installed {
-		a.awaited.since, a.awaited.silenced = now, 0
+		a.awaited.since, a.awaited.silenced, a.receipts = now, 0, receipts{}
 	}
 	a.followMix(spec)
 	a.state, a.spec, a.orders = installed, *spec, ordersOf(spec)

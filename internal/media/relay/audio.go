@@ -178,6 +178,8 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	}
 	if kind == packet.IsRTCP {
 		a.roundTrips.Sent(data, w.now)
+	} else {
+		a.receipts.sent++
 	}
 	if a.srtp != nil {
 		if origin := (stream.Origin{Peer: peer, ClockRate: a.orders.clockRate}); kind == packet.IsRTP {

@@ -104,10 +104,12 @@ type Relay struct {
 	speakers engine.Table[latch.Speakers]
 	// pausingUntil has the trunks that suppress silence. Only the sweep uses it.
 	pausingUntil map[string]time.Duration
-	lineup       lineup
-	unopened     []*anchor // Reserved on a held address, with the port still to be opened.
-	playing      map[*anchor]struct{}
-	cued         chan struct{} // Says that playing may no longer be empty.
+	// confirming has the trunks whose RTCP has shown audio arriving. Only the sweep uses it.
+	confirming map[string]bool
+	lineup     lineup
+	unopened   []*anchor // Reserved on a held address, with the port still to be opened.
+	playing    map[*anchor]struct{}
+	cued       chan struct{} // Says that playing may no longer be empty.
 }
 
 var _ media.Relay = (*Relay)(nil)

@@ -92,6 +92,7 @@ func (a *anchor) takeReport(now time.Duration, date time.Time, missing bool) (re
 	if report.Trunk = a.spec.Trunk; !a.flowing {
 		report.Silenced = a.awaited.silenced
 	}
+	report.Unreceived = a.receipts.unreceived
 	report.Packets, report.Lost, report.Jitter = a.quality.Take()
 	report.PayloadType = a.quality.PayloadType()
 	report.Reception, a.reception = a.reception, media.Reception{Losses: a.reception.Losses}
@@ -100,6 +101,7 @@ func (a *anchor) takeReport(now time.Duration, date time.Time, missing bool) (re
 
 // noteReception takes the end's RTCP. More loss is news, since the call may end before the next regular report.
 func (a *anchor) noteReception(p packet.RTCP, now time.Duration) {
+	a.receipts.note(p, now)
 	for block := range p.Blocks() {
 		a.reception.Blocks++
 		if a.reception.Losses.Note(media.Loss{SSRC: block.SSRC(), Lost: block.Lost()}) > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/media"
@@ -48,6 +49,7 @@ type pathAnchor struct {
 	heard, since    time.Duration
 	steady, pausing bool
 	found           bool // This holder or the last has heard it.
+	confirmedAt     time.Duration
 }
 
 // findSilenced is a part of each sweep.
@@ -56,7 +58,7 @@ func (r *Relay) findSilenced(now time.Duration) {
 		return
 	}
 	if r.pausingUntil == nil {
-		r.pausingUntil = map[string]time.Duration{}
+		r.pausingUntil, r.confirming = map[string]time.Duration{}, map[string]bool{}
 	}
 	maps.DeleteFunc(r.pausingUntil, func(_ string, until time.Duration) bool { return until < now })
 	paths := map[carrierPath][]pathAnchor{}
@@ -69,19 +71,23 @@ func (r *Relay) findSilenced(now time.Duration) {
 				r.pausingUntil[a.spec.Trunk] = now + habitFor
 			}
 			pausing := a.awaited.pauses || r.pausingUntil[a.spec.Trunk] > 0 && a.heard-a.awaited.runFrom < longSpurt
-			paths[path] = append(paths[path], pathAnchor{a, a.heard, a.awaited.since, steady, pausing, source.IsValid()})
+			paths[path] = append(paths[path], pathAnchor{a, a.heard, a.awaited.since, steady, pausing, source.IsValid(), a.receipts.confirmedAt})
+			if a.receipts.advanced {
+				r.confirming[a.spec.Trunk] = true
+			}
 		}
 		a.mu.Unlock()
 	}
 	for _, anchors := range paths {
 		last, brokeOff := lastHeard(anchors)
+		open := slices.ContainsFunc(anchors, func(a pathAnchor) bool { return a.confirmedAt != 0 && now-a.confirmedAt < confirmedFor })
 		for _, a := range anchors {
 			silence := now - max(last, a.since)
 			unheard := a.heard == 0 && (!a.found || !a.pausing) // Its address may have moved in a pause.
 			if silence < media.SilencedAfter || !brokeOff && !unheard && silence < longPause {
 				silence = 0
 			}
-			a.noteSilenced(silence)
+			a.noteSilenced(silence, func(trunk string) bool { return !open && r.confirming[trunk] })
 		}
 	}
 }
@@ -100,11 +106,13 @@ func lastHeard(anchors []pathAnchor) (last time.Duration, brokeOff bool) {
 	return last, brokeOff || stopped >= togetherEnds
 }
 
-func (a *anchor) noteSilenced(silence time.Duration) {
+func (a *anchor) noteSilenced(silence time.Duration, mayBeCut func(trunk string) bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.spec.Awaited {
 		silence = 0
 	}
 	a.hasNews, a.awaited.silenced = a.hasNews || silence > 0 && a.awaited.silenced == 0, silence
+	unreceived := a.spec.Awaited && a.receipts.denied && mayBeCut(a.spec.Trunk)
+	a.hasNews, a.receipts.unreceived = a.hasNews || unreceived && !a.receipts.unreceived, unreceived
 }

@@ -56,7 +56,7 @@ That is remembered for the trunk and not for the call, so that a call which begi
 
 The first report after a cut still shows some audio, so with a report every 5 s the silence lasts up to about 10 s, and not the 5 s of the other cuts. No server can know sooner. A carrier that says nothing of what it receives sends the same packets with the cut as without it, so no server can know at all.
 
-The relay's tests have the reports, and the simulation has the move. It has not been tried on real nodes.
+In [the script](../test/repro/trunks-carrier-gets-no-audio-from-one-server) the silence was 8.2 s in one run, where it had lasted to the end.
 
 ## What is left
 

@@ -13,8 +13,17 @@ var (
 	// The library reads 010 as 8, and cuts 1.5 to 1 where a whole number is wanted.
 	leadingZero = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
 	// mayMisread spares a file without such a value its second parse.
-	mayMisread = regexp.MustCompile(`(?m)(?:^|[\s:\[,])[-+]?(?:0[0-9_]+|[0-9_]*\.[0-9_]+)\s*(?:$|[,\]}#])`)
+	mayMisread = linePattern{regexp.MustCompile(`(?m)(?:^|[\s:\[,])[-+]?(?:0[0-9_]+|[0-9_]*\.[0-9_]+)\s*(?:$|[,\]}#])`), hasPointOrLeadingZero}
 )
+
+func hasPointOrLeadingZero(line []byte) bool {
+	for i, c := range line {
+		if c == '.' || c == '0' && (i == 0 || line[i-1] < '0' || line[i-1] == ':' || line[i-1] == '[') {
+			return true
+		}
+	}
+	return false
+}
 
 // misread finds a number that the library takes for another one than its writer meant.
 func misread(node *yaml.Node, want reflect.Type, name string) *Error {

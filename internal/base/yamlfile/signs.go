@@ -1,9 +1,12 @@
 package yamlfile
 
 import (
+	"bytes"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -16,7 +19,7 @@ const (
 
 var (
 	// mayHide spares a file without such a value its second parse.
-	mayHide = regexp.MustCompile(`(?m):[ \t]+(?:[!&]|#\S)|voicemail:[ \t\r]*(?:[#,}]|$)|` + typeset)
+	mayHide = linePattern{regexp.MustCompile(`(?m):[ \t]+(?:[!&]|#\S)|voicemail:[ \t\r]*(?:[#,}]|$)|` + typeset), hasSignOrMailbox}
 	// typesetEdge may belong to a secret, but is more likely to have been pasted with it.
 	typesetEdge = regexp.MustCompile(`^` + curly + `.*` + curly + `$|^` + oddSpace + `|` + oddSpace + `$`)
 	// Any other value behind a # was most likely turned off on purpose.
@@ -25,8 +28,13 @@ var (
 	// restOfAnchor is what the library leaves of one word that starts with &.
 	restOfAnchor = regexp.MustCompile(`^(?:$|[?:])`)
 	// poundKey is a menu's key that YAML reads as a comment.
-	poundKey = regexp.MustCompile(`(?m)^[ \t]+#:[ \t]+\S+[ \t\r]*$`)
+	poundKey = linePattern{regexp.MustCompile(`(?m)^[ \t]+#:[ \t]+\S+[ \t\r]*$`), func(line []byte) bool { return bytes.ContainsRune(line, '#') }}
 )
+
+func hasSignOrMailbox(line []byte) bool {
+	isSign := func(c byte) bool { return c == '!' || c == '&' || c == '#' || c >= utf8.RuneSelf }
+	return slices.ContainsFunc(line, isSign) || bytes.Contains(line, []byte("voicemail:"))
+}
 
 // quoteTypeset keeps hidden from refusing what Marshal writes, and reports whether that took any quotes.
 func quoteTypeset(node *yaml.Node) (quoted bool) {

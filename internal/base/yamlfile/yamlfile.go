@@ -65,6 +65,18 @@ func LoadSettings(path string, target any) (*Source, error) {
 var plainSetting = regexp.MustCompile(`(?m)^\w+: \w+[ \r]*$`)
 
 func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
+	source, err := read(path)
+	if err != nil {
+		return nil, err
+	}
+	source.text = tidy(source.text)
+	if err := source.decode(target); err != nil {
+		return nil, err
+	}
+	return source, nil
+}
+
+func read(path string) (*Source, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, &Error{File: path, Message: errors.Unwrap(err).Error()}
@@ -73,34 +85,35 @@ func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
 	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
 		return nil, &Error{File: path, Message: err.Error()}
 	}
-	text = tidy(text)
-	source := &Source{path: path, text: text}
-	suspect, commented := search(text, mayMisread, mayHide), search(text, poundKey)
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	return &Source{path: path, text: text}, nil
+}
+
+func (s *Source) decode(target any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(s.text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
-		return nil, &Error{File: path, Message: "the file is empty"}
+		return &Error{File: s.path, Message: "the file is empty"}
 	} else if err != nil {
-		return nil, source.explain(err, target)
+		return s.explain(err, target)
 	}
-	if suspect() {
-		if mistake := diagnose(source.root(), target); mistake != nil {
-			mistake.File = path
-			return nil, mistake
+	if mayMisread.in(s.text) || mayHide.in(s.text) {
+		if mistake := diagnose(s.root(), target); mistake != nil {
+			mistake.File = s.path
+			return mistake
 		}
 	}
-	if commented() {
-		at := poundKey.FindIndex(text)
-		return nil, &Error{path, 1 + bytes.Count(text[:at[0]], []byte("\n")), `a # begins a comment; write the key as "#"`}
+	if poundKey.in(s.text) {
+		at := poundKey.FindIndex(s.text)
+		return &Error{s.path, 1 + bytes.Count(s.text[:at[0]], []byte("\n")), `a # begins a comment; write the key as "#"`}
 	}
 	var next yaml.Node
 	if err := decoder.Decode(&next); err != nil && !errors.Is(err, io.EOF) {
-		return nil, source.explain(err, target)
+		return s.explain(err, target)
 	}
 	if len(next.Content) > 0 && next.Content[0].Tag != "!!null" {
-		return nil, &Error{path, next.Line, "a second document starts here; merge it into the first"}
+		return &Error{s.path, next.Line, "a second document starts here; merge it into the first"}
 	}
-	return source, nil
+	return nil
 }
 
 // Reread decodes the document again into another target, which may leave fields out.
@@ -112,7 +125,7 @@ func Marshal(value any) ([]byte, error) {
 	encoder := yaml.NewEncoder(&text)
 	encoder.SetIndent(2)
 	err := errors.Join(encoder.Encode(value), encoder.Close())
-	if written := (&Source{text: text.Bytes()}); err == nil && search(written.text, mayHide)() && quoteTypeset(written.root()) {
+	if written := (&Source{text: text.Bytes()}); err == nil && mayHide.in(written.text) && quoteTypeset(written.root()) {
 		return Marshal(written.root())
 	}
 	return text.Bytes(), err

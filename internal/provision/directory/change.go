@@ -129,9 +129,8 @@ type Difference struct {
 
 // With returns the snapshot after the change. Its error is Problems.
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
-	const mostExpected = 1 << 20
-	rows := min(len(change.Phones)+len(change.Numbers), mostExpected)
-	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}, replaced: map[string]reference{}, rehashed: map[string]bool{}}
+	things, numbers := change.expected()
+	e := &edit{base: s, writes: make(map[string][]byte, things+numbers), named: make(map[string]struct{}, things), tenants: map[string]Tenant{}, featuresAt: map[Ref]place{}, replaced: map[string]reference{}, rehashed: map[string]bool{}}
 	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
 	e.rehearsed, e.parkings, e.abandoned = change.rehearsed, map[string]string{}, change.Abandoned
 	e.file(change.File, change.Prune)
@@ -192,6 +191,16 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	diff := e.diff(next)
 	diff.Warnings = slices.Concat(omitted.Lines(), next.warnings(change, s), deadEnds.Lines(), e.surprises(next).Lines())
 	return next, diff, nil
+}
+
+// expected returns about how many things the change gives, and how many of them are numbers, which also have an entry in an index.
+func (c Change) expected() (things, numbers int) {
+	const most = 1 << 20
+	things, numbers = len(c.Phones), len(c.Numbers)
+	for _, tenant := range c.File.Tenants {
+		things, numbers = things+1+len(tenant.Phones)+len(tenant.Groups), numbers+len(tenant.Numbers)
+	}
+	return min(things+numbers, most), min(numbers, most)
 }
 
 // checkSense refuses things that are valid one by one, and do not work together. A backup is exempt: a cluster has run with it.
@@ -296,7 +305,7 @@ func (e *edit) put(at place, ref Ref, value []byte) {
 }
 
 func (e *edit) diff(next *Snapshot) Diff {
-	var keys []string
+	keys := make([]string, 0, len(e.writes))
 	for key := range e.writes {
 		if kindNames[Kind(key[0])] != "" {
 			keys = append(keys, key)
@@ -315,7 +324,7 @@ func (e *edit) diff(next *Snapshot) Diff {
 			fmt.Fprintf(basis, " after %d ", gone.UnixNano())
 		}
 		switch {
-		case e.writes[key] == nil && sounding[item.Ref] == nil:
+		case sounding[item.Ref] == nil && next.table.Get(key) == nil:
 			item.Action = "delete"
 			diff.Deleted++
 		case old == nil:

@@ -85,10 +85,18 @@ func (e *edit) feature(at place, ref Ref, f feature) {
 func (e *edit) unshared(at place, ref Ref) {
 	for _, kind := range extensionKinds {
 		other := Ref{kind, ref.Tenant, ref.Name}
-		if key := other.key(); kind != ref.Kind && (e.writes[key] != nil || e.base.table.Get(key) != nil) {
+		if kind != ref.Kind && (e.gives(other) || e.base.holds(other)) {
 			e.later = append(e.later, reference{at: at, field: "extension", target: other, mustNot: true})
 		}
 	}
+}
+
+// gives reports whether the change has given a phone or feature so far. Few things are features, so their own map is the quicker to ask.
+func (e *edit) gives(ref Ref) bool {
+	if _, given := e.featuresAt[ref]; !given && ref.Kind != KindPhone {
+		return false
+	}
+	return e.writes[ref.key()] != nil
 }
 
 // failAt blames a field of a feature if the change gives it, and otherwise the change as a whole.

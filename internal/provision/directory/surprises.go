@@ -10,7 +10,7 @@ import (
 func (e *edit) surprises(next *Snapshot) (warnings Remarks) {
 	var found [][2]string
 	for key, value := range e.writes {
-		if value == nil {
+		if value == nil || kindNames[Kind(key[0])] == "" {
 			continue
 		}
 		ref := refOf(key)
@@ -29,8 +29,8 @@ func (e *edit) surprises(next *Snapshot) (warnings Remarks) {
 
 func (e *edit) surprise(next *Snapshot, ref Ref) string {
 	if ref.Kind == KindNumber {
-		if from, to := e.base.Owner(ref), next.Owner(ref); from != "" && from != to {
-			return fmt.Sprintf("this moves from tenant %s to tenant %s", from, to)
+		if from := e.base.Owner(ref); from != "" && from != next.Owner(ref) {
+			return fmt.Sprintf("this moves from tenant %s to tenant %s", from, next.Owner(ref))
 		}
 	}
 	switch {

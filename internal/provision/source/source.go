@@ -40,8 +40,7 @@ func (s *Source) Explain(err error) error {
 
 // YAML reads what `stayline apply` takes, with the WAV files that it names.
 func YAML(path string) (*Source, error) {
-	var file directory.File
-	text, err := yamlfile.Load(path, &file)
+	file, text, err := yamlfile.LoadLong(path, "tenants", func(file *directory.File) *[]directory.Tenant { return &file.Tenants })
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -124,38 +123,52 @@ func (t Table) Scan(prefix, after string) iter.Seq2[string, []byte] {
 	}
 }
 
+type change struct {
+	key   string
+	value []byte
+}
+
 // With returns the table after the changes, in which a nil value deletes. Untouched chunks are shared.
 func (t Table) With(changes map[string][]byte) Table {
-	keys := slices.Sorted(maps.Keys(changes))
+	sorted := make([]change, 0, len(changes))
+	for key, value := range changes {
+		sorted = append(sorted, change{key, value})
+	}
+	slices.SortFunc(sorted, func(a, b change) int { return strings.Compare(a.key, b.key) })
 	if len(t) == 0 {
-		return merge(&Chunk{}, keys, changes).split()
+		return merge(&Chunk{}, sorted).split()
 	}
 	var next Table
 	for i, chunk := range t {
-		count := len(keys)
+		count := len(sorted)
 		if i+1 < len(t) {
-			count, _ = slices.BinarySearch(keys, string(t[i+1].key(0)))
+			count, _ = slices.BinarySearchFunc(sorted, string(t[i+1].key(0)), func(c change, key string) int { return strings.Compare(c.key, key) })
 		}
 		if count == 0 {
 			next = append(next, chunk)
 			continue
 		}
-		next = append(next, merge(chunk, keys[:count], changes).split()...)
-		keys = keys[count:]
+		next = append(next, merge(chunk, sorted[:count]).split()...)
+		sorted = sorted[count:]
 	}
 	return next
 }
 
-func merge(old *Chunk, keys []string, changes map[string][]byte) *Chunk {
-	merged, i := &Chunk{}, 0
-	for _, key := range keys {
-		for ; i < len(old.starts) && string(old.key(i)) <= key; i++ {
-			if string(old.key(i)) != key {
+func merge(old *Chunk, changes []change) *Chunk {
+	// The runtime cannot interrupt the copy of a buffer that grows, so this has its room from the start.
+	room := len(old.data)
+	for _, c := range changes {
+		room += len(c.key) + len(c.value) + 2*binary.MaxVarintLen16
+	}
+	merged, i := &Chunk{data: make([]byte, 0, room), starts: make([]uint32, 0, len(old.starts)+len(changes))}, 0
+	for _, c := range changes {
+		for ; i < len(old.starts) && string(old.key(i)) <= c.key; i++ {
+			if string(old.key(i)) != c.key {
 				merged.add(old.entry(i))
 			}
 		}
-		if value := changes[key]; value != nil {
-			merged.add([]byte(key), value)
+		if c.value != nil {
+			merged.add([]byte(c.key), c.value)
 		}
 	}
 	for ; i < len(old.starts); i++ {

@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/loop"
-	"stayline/internal/base/priority"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
 )
 
@@ -19,7 +21,8 @@ const maxDatagram = 1 << 16
 
 // inbox reads the datagrams of all sites on one goroutine, a batch from each in turn.
 type inbox struct {
-	bell *priority.Bell
+	// waker is an epoll in Go's poller. It watches poll only while the loop is quiet.
+	waker *os.File
 
 	mu    sync.Mutex
 	poll  int // An epoll of the sites' sockets, or -1 once the inbox has ended.
@@ -37,9 +40,14 @@ func newInbox() (*inbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	in := &inbox{poll: poll, sites: map[int32]*site{}}
-	if in.bell, err = priority.NewBell(poll); err != nil {
-		return nil, errors.Join(err, unix.Close(poll))
+	waker, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("epoll: %w", err), unix.Close(poll))
+	}
+	err = errors.Join(unix.SetNonblock(waker, true), unix.EpollCtl(waker, unix.EPOLL_CTL_ADD, poll, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	in := &inbox{waker: os.NewFile(uintptr(waker), "epoll"), poll: poll, sites: map[int32]*site{}}
+	if err = errors.Join(err, in.waker.SetReadDeadline(time.Time{})); err != nil { // That fails unless the poller has taken it.
+		return nil, errors.Join(fmt.Errorf("epoll: %w", err), in.waker.Close(), unix.Close(poll))
 	}
 	for i := range batchSize {
 		in.data[i], in.controls[i] = make([]byte, maxDatagram), make([]byte, stampSize)
@@ -70,15 +78,22 @@ func (in *inbox) drop(s *site) {
 }
 
 func (in *inbox) run(ctx context.Context, turns *loop.Turns) {
-	context.AfterFunc(ctx, in.bell.Ring)
-	for more := false; ctx.Err() == nil; {
-		if !more {
-			in.bell.Wait(nil)
-		}
-		more = in.read()
-		turns.Lead(ctx, in.read)
+	context.AfterFunc(ctx, func() { _ = in.waker.SetReadDeadline(time.Now()) })
+	raw, _ := in.waker.SyscallConn() // Fails only for a nil file.
+	watch := func(events uint32) {
+		_ = rawconn.Control(raw, func(fd int) error { // It fails only for descriptors that are closed.
+			return unix.EpollCtl(fd, unix.EPOLL_CTL_MOD, in.poll, &unix.EpollEvent{Events: events})
+		})
 	}
-	in.bell.Close()
+	for ctx.Err() == nil {
+		_ = raw.Read(func(uintptr) bool { return in.read() || turns.Busy() }) // It fails when ctx ends.
+		if turns.Busy() {
+			watch(0)
+			turns.Lead(ctx, in.read)
+			watch(unix.EPOLLIN)
+		}
+	}
+	_ = in.waker.Close()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	_ = unix.Close(in.poll)
@@ -87,8 +102,12 @@ func (in *inbox) run(ctx context.Context, turns *loop.Turns) {
 
 // read reports whether more may wait.
 func (in *inbox) read() (more bool) {
-	count, _ := unix.EpollWait(in.poll, in.ready[:], 0) // It fails only at a signal.
-	for _, event := range in.ready[:max(count, 0)] {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(in.poll), uintptr(unsafe.Pointer(&in.ready)), uintptr(len(in.ready)), 0, 0, 0)
+	if errno != 0 {
+		return errno == unix.EINTR
+	}
+	count := int(n)
+	for _, event := range in.ready[:count] {
 		in.mu.Lock()
 		s := in.sites[event.Fd]
 		in.mu.Unlock()

@@ -187,6 +187,32 @@ func TestACallAnsweredWhileItsAddressIsBetweenFarHoldersIsHeardAtOnce(t *testing
 	}
 }
 
+// The end is behind a NAT, and falls silent once one of the two holders has had a packet of its.
+func TestAnEndThatOnlyOneFarHolderHasFoundHears(t *testing.T) {
+	for name, foundByHeir := range map[string]bool{"the heir": true, "the last holder": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFarSites(t)
+			f.a, f.b = connect(f.end(f.old[0], 103), f.end(f.old[0], 104), func(_, b *media.Spec) { b.Remote = netip.MustParseAddrPort("192.168.0.2:4000") })
+			f.moveAddresses()
+			f.a.reopenAt(f.heirs[0])
+			f.b.reopenAt(f.heirs[0])
+			finder, other := f.old[0], f.heirs[0]
+			if foundByHeir {
+				finder, other = other, finder
+			}
+			f.entrance = finder
+			f.enter(link.Entry{Kind: link.Arrival, From: f.b.at(), To: f.b.spec.Anchor, Data: f.b.next()})
+			f.wait(2 * crossing)
+			f.entrance, f.transits = other, nil
+			f.talk(3 * crossing)
+			if f.wait(2 * crossing); len(f.transits) != int(3*crossing/packetTime) {
+				t.Errorf("it heard %d packets of %d", len(f.transits), 3*crossing/packetTime)
+			}
+		})
+	}
+}
+
 // A sender catches up after a stall just as the network moves its anchor's address, so all but its oldest packet reach the heir.
 // The last holder is a moment slower.
 func TestNeitherHolderDeliversAPacketThatTheOtherMayHaveOvertaken(t *testing.T) {

@@ -133,6 +133,8 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 		notPeer.Inc()
 	case a.outdates(e) || w.leftBehind(e):
 		olderEpoch.Inc()
+	case a.leavesToLastHolder(e, w.now):
+		result = early
 	case !a.order.take(w):
 		result = gathering
 	case a.deliver(e, w):

@@ -10,6 +10,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
+	"stayline/internal/media/packet"
 )
 
 // A packet that is offered to a far heir and handed back has crossed between the sites twice, and may do so at each of its
@@ -23,6 +24,8 @@ const permitSize = 16
 type permit struct {
 	digest uint32 // Of the Spec, in a move; else 0.
 	until  time.Duration
+	// givenUntil is the heir's: until then the last holder is known to have the same orders.
+	givenUntil time.Duration
 }
 
 // digestOf leaves out what differs between holders and owners that do the same.
@@ -43,7 +46,7 @@ func (a *anchor) release(until time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.permit, a.order.sharedUntil = (permit{}), math.MaxInt64; a.spec.Breaks() == 0 && !a.spec.Holds {
-		a.permit = permit{digestOf(a.spec), until}
+		a.permit = permit{digest: digestOf(a.spec), until: until}
 	}
 }
 
@@ -65,7 +68,15 @@ func (w *worker) permitted(e *link.Entry) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return w.now < a.permit.until
+	return w.now < a.permit.until && (e.Kind == link.Arrival || a.found()) // Its end's packets may all be going to the heir.
+}
+
+// found reports whether the anchor knows where its end's audio goes.
+func (a *anchor) found() bool { return a.latch.Target(packet.IsRTP).IsValid() }
+
+// leavesToLastHolder reports whether Audio should be handed back, since only that may have had a packet of the end's.
+func (a *anchor) leavesToLastHolder(e *link.Entry, now time.Duration) bool {
+	return now < a.order.sharedUntil && now < a.permit.givenUntil && e.Detour != link.Spent && !a.found()
 }
 
 // requestPermits asks for all the anchors of the addresses that this server has just released.
@@ -104,14 +115,14 @@ func (w *worker) answerRequest(e *link.Entry) {
 	if from.Incarnation == 0 || p == nil {
 		return
 	}
-	if whole := e.To.Port() == 0; whole && p.awaits(e) || !whole && (!p.held || w.relay.anchors.Get(e.To).permits(e, p)) {
+	if whole := e.To.Port() == 0; whole && p.awaits(e) || !whole && (!p.held || w.relay.anchors.Get(e.To).permits(e, p, w.now+w.routes.permitTime)) {
 		e.Kind = link.Permit
 		w.toServer(from, e)
 	}
 }
 
 // permits is for the heir's anchor, which may be nil.
-func (a *anchor) permits(request *link.Entry, p *place) bool {
+func (a *anchor) permits(request *link.Entry, p *place, until time.Duration) bool {
 	if a == nil {
 		return true
 	}
@@ -120,7 +131,11 @@ func (a *anchor) permits(request *link.Entry, p *place) bool {
 	if a.state != installed {
 		return a.state != resting
 	}
-	return p.handover.shared && a.permit.digest == request.Call && !older(request.Epoch, a.orders.epoch, a.orders.planned)
+	same := p.handover.shared && a.permit.digest == request.Call && !older(request.Epoch, a.orders.epoch, a.orders.planned)
+	if same {
+		a.permit.givenUntil = until
+	}
+	return same
 }
 
 // takePermit counts from the request, so that a permit which was held up lasts no longer.

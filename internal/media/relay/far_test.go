@@ -255,3 +255,22 @@ func overtake(t *testing.T, oldestToHeir bool) {
 		t.Errorf("the audio has stopped: %v", f.heard)
 	}
 }
+
+// No heir hears an end that hangs up as its address leaves, and its BYE may wait out the move.
+func TestALastHolderReportsItsEndsLastPacketButNoStopAfterItsRelease(t *testing.T) {
+	t.Parallel()
+	f := newFarSites(t)
+	old := f.old[0]
+	f.talk(packetTime)
+	old.reported(t, f.a.spec.Anchor, func(r media.Report) bool { return r.Heard })
+	old.Release(old.ip, f.heirs[0].config.Incarnation)
+	f.talk(media.StoppedAfter)
+	f.clock.elapsed.Add(int64(2 * media.StoppedAfter))
+	old.Ask(f.a.spec.Anchor)
+	old.reported(t, f.a.spec.Anchor, func(r media.Report) bool {
+		if r.Heard && !r.Flowing() {
+			t.Errorf("it reports a stop: %+v", r)
+		}
+		return r.Began >= media.StoppedAfter && r.Quiet == 0
+	})
+}

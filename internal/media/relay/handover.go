@@ -66,6 +66,14 @@ func (r *Relay) Amend(spec media.Spec) {
 	}
 }
 
+// backdate makes a last holder's report one from its release, or from the end's last packet if that is later. Packets go to the
+// heir from then on, so their absence here says nothing of the end. It reports whether the report says anything.
+func backdate(r *media.Report, sinceRelease time.Duration) bool {
+	by := min(r.Quiet, sinceRelease)
+	r.At, r.Quiet, r.Began, r.Silenced = r.At.Add(-by), r.Quiet-by, r.Began-by, 0
+	return r.Heard && !r.Pressing()
+}
+
 // heir is the next holder of a place that yields.
 func (r *routes) heir(p *place) link.Peer {
 	if p.epoch == p.released {

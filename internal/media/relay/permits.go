@@ -45,6 +45,7 @@ func (r *Relay) permitTime() time.Duration {
 func (a *anchor) release(until time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.hasNews = a.hasNews || a.heard != 0 && !a.flowing // Its end may have spoken since the stop, and leave before the heir hears it.
 	if a.permit, a.order.sharedUntil = (permit{}), math.MaxInt64; a.spec.Breaks() == 0 && !a.spec.Holds {
 		a.permit = permit{digest: digestOf(a.spec), until: until}
 	}

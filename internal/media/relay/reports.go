@@ -33,11 +33,8 @@ func (r *Relay) Ask(at netip.AddrPort) {
 func (r *Relay) report(a *anchor) {
 	date := clock.Now() // First, so that a freeze in between cannot date the last packet too late.
 	var report media.Report
-	due := false
-	r.contain(func() {
-		now := r.now()
-		report, due = a.takeReport(now, date, r.hunger.misses(now))
-	})
+	due, now := false, r.now()
+	r.contain(func() { report, due = a.takeReport(now, date, r.hunger.misses(now)) })
 	if !due || r.config.OnReport == nil {
 		return
 	}
@@ -45,8 +42,7 @@ func (r *Relay) report(a *anchor) {
 	if report.Sent.Sender != 0 && p != nil && p.held && p.confirmed {
 		report.Sent.Heir = media.Seat{Anchor: a.at, Tenure: p.epoch + 1}
 	}
-	// The packets of an address that has left go to its heir, so their absence here says nothing of the end.
-	if p == nil || p.released == 0 || report.Flowing() {
+	if p == nil || p.released == 0 || report.Flowing() || backdate(&report, now-p.since) {
 		r.config.OnReport(report)
 	}
 }

@@ -213,6 +213,32 @@ func TestAnEndThatOnlyOneFarHolderHasFoundHears(t *testing.T) {
 	}
 }
 
+func TestAnEndWhoseNATRebindsInAFarMoveHearsOnceThePermitIsOver(t *testing.T) {
+	t.Parallel()
+	f := newFarSites(t)
+	f.a, f.b = connect(f.end(f.old[0], 103), f.end(f.old[0], 104))
+	speakAt := func(srv *server) {
+		f.entrance = srv
+		f.enter(link.Entry{Kind: link.Arrival, From: f.b.at(), To: f.b.spec.Anchor, Data: f.b.next()})
+		f.entrance = f.old[0]
+	}
+	speakAt(f.old[0])
+	f.moveAddresses()
+	f.b.spec.Learnt = media.Learnt{Source: f.b.at(), SSRC: f.b.ssrc}
+	f.b.reopenAt(f.heirs[0])
+	f.b.port = listen(t, f.b.at().Addr())
+	for range 2 { // The first gathers.
+		speakAt(f.heirs[0])
+		f.clock.pass(2 * gatherTime)
+	}
+	f.b.spec.Learnt.Source = f.b.at()
+	f.b.install()
+	f.transits = nil
+	if f.talk(media.PermitTime(2*crossing) + 2*crossing); len(f.transits) == 0 {
+		t.Error("it hears nothing at its new port")
+	}
+}
+
 // A sender catches up after a stall just as the network moves its anchor's address, so all but its oldest packet reach the heir.
 // The last holder is a moment slower.
 func TestNeitherHolderDeliversAPacketThatTheOtherMayHaveOvertaken(t *testing.T) {

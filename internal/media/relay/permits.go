@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"net/netip"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -15,7 +16,7 @@ import (
 
 // A packet that is offered to a far heir and handed back has crossed between the sites twice, and may do so at each of its
 // anchors. So the last holder keeps asking the heir for a permit for each anchor, and relays at once while it has one.
-// The heir gives it while it has had no order for the anchor, or only the same as the last holder's.
+// The heir gives it while it has had no order for the anchor, or only the same as the last holder's, and has not found the end elsewhere.
 
 // A request, and the permit that repeats it, hold the last holder's incarnation and the time at which it asked.
 const permitSize = 16
@@ -24,8 +25,11 @@ const permitSize = 16
 type permit struct {
 	digest uint32 // Of the Spec, in a move; else 0.
 	until  time.Duration
-	// givenUntil is the heir's: until then the last holder is known to have the same orders.
+	// The rest is the heir's. Until givenUntil the last holder is known to have the same orders. inherited is where that sends,
+	// as far as the first order knew.
 	givenUntil time.Duration
+	inherited  netip.AddrPort
+	ordered    bool
 }
 
 // digestOf leaves out what differs between holders and owners that do the same.
@@ -55,7 +59,10 @@ func (a *anchor) release(until time.Duration) {
 func (r *Relay) noteOrder(a *anchor) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.permit = permit{}
+	if !a.permit.ordered {
+		a.permit.inherited = a.latch.Target(packet.IsRTP)
+	}
+	a.permit = permit{inherited: a.permit.inherited, ordered: true}
 	if h := r.routes.Load().place(a.at.Addr()).handover; h.shared && r.now() < h.until {
 		a.permit.digest, a.order.sharedUntil = digestOf(a.spec), h.until
 	}
@@ -132,7 +139,8 @@ func (a *anchor) permits(request *link.Entry, p *place, until time.Duration) boo
 	if a.state != installed {
 		return a.state != resting
 	}
-	same := p.handover.shared && a.permit.digest == request.Call && !older(request.Epoch, a.orders.epoch, a.orders.planned)
+	same := p.handover.shared && a.permit.digest == request.Call && !older(request.Epoch, a.orders.epoch, a.orders.planned) &&
+		a.latch.Target(packet.IsRTP) == a.permit.inherited
 	if same {
 		a.permit.givenUntil = until
 	}

@@ -54,6 +54,8 @@ type GrantorCore struct {
 
 	slack    time.Duration // stalls.go
 	anyStood bool
+	// suspectedAt is when it last found a server silent, other than just after a break.
+	suspectedAt clock.Boot
 
 	installAt clock.Boot // When the view's member list counts as installed; zero once that has been said.
 	findings  Findings   // Never changed in place, since statuses share it.
@@ -214,6 +216,9 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 		}
 		found.Loans = append(found.Loans, c.lend(now, g, g.server.Fenced || len(found.Lapsed) > lapsed, &effects)...)
 	}
+	if len(found.Silent) > 0 && !c.woke(now) {
+		c.suspectedAt = now
+	}
 	if !found.equal(c.findings) {
 		c.publish(now, found, &effects)
 	}
@@ -292,7 +297,7 @@ func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addre
 		Fenced:   c.view.Fenced(r.Incarnation),
 		Findings: c.findings, Unheard: unheard,
 		LoansLeft: c.loansLeft(now), Standbys: c.standbysOf(now, r.Incarnation), Slack: c.slack,
-		Woke: c.view.Level >= level.Four && (now > c.witnessedUntil || now.Sub(c.witnessedFrom) < Cautious),
+		Woke: c.view.Level >= level.Four && c.woke(now) && now.Sub(c.suspectedAt) > 2*Cautious,
 	}}
 }
 

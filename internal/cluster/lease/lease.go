@@ -91,7 +91,8 @@ type Status struct {
 	Standbys store.Revision `cbor:"181,keyasint,omitzero" level:"2"`
 	// Slack is this grantor's part in HolderCore.Slack.
 	Slack time.Duration `cbor:"182,keyasint,omitzero" level:"2"`
-	// Woke says that the grantor has just heard no server for a while. It then reports none for Cautious, whatever its lease.
+	// Woke says that the grantor has just heard no server for a while, and suspected none before that. It then
+	// reports none for Cautious, whatever its lease.
 	Woke bool `cbor:"230,keyasint,omitzero" level:"4"`
 }
 

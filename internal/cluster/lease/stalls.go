@@ -76,6 +76,11 @@ func (c *HolderCore) sharedStall(now clock.Boot) bool {
 	return woke >= c.majority() && now.Sub(c.stoodAt) < Cautious
 }
 
+// woke reports whether the grantor is in a break in hearing servers, or in the grace that follows one.
+func (c *GrantorCore) woke(now clock.Boot) bool {
+	return now > c.witnessedUntil || now.Sub(c.witnessedFrom) < Cautious
+}
+
 // weighStalls follows each change of the servers, or of what one tells.
 func (c *GrantorCore) weighStalls() {
 	c.slack = max(starvesFactor*c.common(0, starved), standsFactor*c.common(0, stood))

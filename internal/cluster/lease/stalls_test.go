@@ -10,7 +10,7 @@ import (
 	"stayline/internal/cluster"
 )
 
-var stallSeeds = flag.Int("stalls", 5, "how many seeds TestForgettingASharedStallCostsNoTakeover tries")
+var stallSeeds = flag.Int("stalls", 5, "how many seeds TestForgettingAnEvenStallCostsNoTakeoverInTheNext tries")
 
 func newStallingBench(t *testing.T) *bench {
 	b := newBench(t, 8, 5, Default)
@@ -172,8 +172,9 @@ func TestAStallThatServerAndGrantorsDidNotShareIsRemembered(t *testing.T) {
 	}
 }
 
-// Level 3 remembers every stall, and so is the measure.
-func TestForgettingASharedStallCostsNoTakeover(t *testing.T) {
+// Level 3 remembers every stall, and so is the measure. These stalls begin within half a lease on all machines.
+// journal/forgetting-a-stall.md has the cost where the second one does not.
+func TestForgettingAnEvenStallCostsNoTakeoverInTheNext(t *testing.T) {
 	var fenced [2]int
 	for seed := range uint64(*stallSeeds) {
 		for i, at := range []level.Level{level.Three, level.Four} {
@@ -193,4 +194,14 @@ func TestForgettingASharedStallCostsNoTakeover(t *testing.T) {
 	if t.Logf("%d false takeovers with every stall remembered, and %d with one forgotten", fenced[0], fenced[1]); fenced[1] > fenced[0] {
 		t.Fail()
 	}
+}
+
+// Had it begun a little less evenly, the first machine to stop would have been replaced.
+func TestASharedStallThatMadeAServerSuspectIsRemembered(t *testing.T) {
+	b := newBenchAt(t, level.Highest)
+	b.freeze(true, 7)
+	b.run(Default * 2 / 3)
+	b.stallAll(rand.New(rand.NewPCG(1, 0)), 60*step, 0, 0)
+	b.run(stretchFor + time.Second)
+	b.expectLeases("after it", false)
 }

@@ -43,6 +43,20 @@ func TestHeirsAreInTheSiteAndInAnotherRack(t *testing.T) {
 	}
 }
 
+// Each site has a range of addresses, as real ones do.
+func TestCallsWithoutALocalEndSpreadEvenlyOverTheirOwnersHeirs(t *testing.T) {
+	const calls, addresses = 8000, 2 * perServer // Those of the other rack.
+	p, filed := plan.New(twoSites()), map[netip.Addr]int{}
+	for n := range calls {
+		filed[p.Via(cluster.Owned{ID: ident.CallID(fmt.Sprint(n)), Owner: 1})]++
+	}
+	for ip, n := range filed {
+		if n > calls/addresses*5/4 || len(filed) != addresses {
+			t.Errorf("%v, one of %d, would take %d of %d calls", ip, len(filed), n, calls)
+		}
+	}
+}
+
 func TestAnAddressThatIsNotServedGoesToAnotherSite(t *testing.T) {
 	view := twoSites()
 	if heir := plan.New(view).Relief(view.Addresses[ip(1, 1)]); heir < 5 {

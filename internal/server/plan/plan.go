@@ -289,16 +289,22 @@ func (p *Plan) Via(call cluster.Owned) netip.Addr {
 	return ends[0].Signal
 }
 
-// spareFor spreads calls over the own addresses of the servers that suit best as their owner's heirs.
-func (p *Plan) spareFor(call cluster.Owned) (ip netip.Addr) {
-	from, first, lowest := p.view.Servers[call.Owner].Place, hash(call.ID), math.MaxInt
+// spareFor spreads calls evenly over the own addresses of the servers that suit best as their owner's heirs.
+func (p *Plan) spareFor(call cluster.Owned) netip.Addr {
+	from, lowest, best := p.view.Servers[call.Owner].Place, math.MaxInt, make([]int, 0, 256)
 	for i := range p.spare {
-		address := &p.spare[(first+i)%len(p.spare)]
-		if rank := cluster.AsHeir.Rank(from, address.place); address.holder != call.Owner && rank < lowest {
-			ip, lowest = address.ip, rank
+		switch rank := cluster.AsHeir.Rank(from, p.spare[i].place); {
+		case p.spare[i].holder == call.Owner:
+		case rank < lowest:
+			lowest, best = rank, append(best[:0], i)
+		case rank == lowest:
+			best = append(best, i)
 		}
 	}
-	return ip
+	if len(best) == 0 {
+		return netip.Addr{}
+	}
+	return p.spare[best[hash(call.ID)%len(best)]].ip
 }
 
 // Adopter returns who takes the call. One whose address has been retired is in nobody's share.

@@ -3,7 +3,6 @@ package transport
 import (
 	"maps"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,39 +18,59 @@ const claimLimit = 4 * time.Second
 // address has not acknowledged. Such a message can be withdrawn only with its connection, so that is reset once it has
 // been asked about for claimLimit, in which the delay was the peer's or the address could not be drawn.
 // Undelivered waits for the last holder's marks. It never calls done for an address that
-// is not held, or is leaving.
+// is not held, or is leaving. Several callers may get one map, which they must not change.
 func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(calls map[ident.CallID]bool)) {
 	s := t.site(ip)
 	if s == nil {
 		return
 	}
-	t.group.Go(func() {
-		if !finished(s.ctx, s.arrivals.decided) {
-			return
-		}
-		s.mu.Lock()
-		streams := s.streams.all()
-		s.mu.Unlock()
+	if s.claims.add(question{of, done}) {
+		t.group.Go(s.answerClaims)
+	}
+}
+
+// answerClaims goes through the connections once for all the questions that came during the last round. After a site's
+// loss each survivor asks about each lost server, and asks again while it has no answer (journal/where-the-time-goes.md).
+func (s *site) answerClaims() {
+	if !finished(s.ctx, s.arrivals.decided) {
+		return
+	}
+	for questions := s.claims.take(); len(questions) > 0; questions = s.claims.take() {
 		calls := map[ident.CallID]bool{}
-		for _, c := range streams {
-			for _, call := range c.undelivered() {
-				if !slices.Contains(of, call) {
-					continue
-				}
-				stuck := s.stranded() || s.reaches() && c.isOpen() && !ask(c, (*connection.Machine).AwaitsBackup)
-				if calls[call] = true; stuck && s.claims.waited(call, time.Now()) >= claimLimit {
-					t.cfg.Log.Info("resetting a connection that holds a lost owner's message", "remote", c.flow.Remote, "call", call)
-					c.end(connection.Abandoned)
-				}
+		for _, q := range questions {
+			for _, call := range q.of {
+				calls[call] = false
 			}
 		}
+		s.findUndelivered(calls)
 		s.mu.Lock()
 		stays := !s.leaving && s.ctx.Err() == nil
 		s.mu.Unlock()
-		if stays {
-			done(calls)
+		for _, q := range questions {
+			if stays {
+				q.done(calls)
+			}
 		}
-	})
+	}
+}
+
+// findUndelivered sets each of the calls to true of which a connection holds a message.
+func (s *site) findUndelivered(calls map[ident.CallID]bool) {
+	s.mu.Lock()
+	streams := s.streams.all()
+	s.mu.Unlock()
+	for _, c := range streams {
+		for _, call := range c.undelivered() {
+			if _, asked := calls[call]; !asked {
+				continue
+			}
+			stuck := s.stranded() || s.reaches() && c.isOpen() && !ask(c, (*connection.Machine).AwaitsBackup)
+			if calls[call] = true; stuck && s.claims.waited(call, time.Now()) >= claimLimit {
+				s.t.cfg.Log.Info("resetting a connection that holds a lost owner's message", "remote", c.flow.Remote, "call", call)
+				c.end(connection.Abandoned)
+			}
+		}
+	}
 }
 
 func (c *stream) undelivered() []ident.CallID {
@@ -63,8 +82,31 @@ func (c *stream) undelivered() []ident.CallID {
 
 // claims are the calls that wait for a site's connections.
 type claims struct {
-	mu    sync.Mutex
-	asked map[ident.CallID]span
+	mu        sync.Mutex
+	asked     map[ident.CallID]span
+	questions []question
+	answering bool
+}
+
+type question struct {
+	of   []ident.CallID
+	done func(calls map[ident.CallID]bool)
+}
+
+// add reports whether the caller must begin to answer.
+func (c *claims) add(q question) (first bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.questions, first, c.answering = append(c.questions, q), !c.answering, true
+	return first
+}
+
+// take returns the questions that wait. If there are none, the caller answers no more.
+func (c *claims) take() (questions []question) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	questions, c.questions, c.answering = c.questions, nil, len(c.questions) > 0
+	return questions
 }
 
 // waited notes a question about a call, and returns for how long they have kept coming.

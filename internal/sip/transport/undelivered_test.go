@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 	"time"
 
@@ -35,6 +36,33 @@ func TestAMessageIsUndeliveredUntilItsPeerHasItFromAnyHolder(t *testing.T) {
 		r.path.lose(p.port, nil)
 		p.want("news")
 		eventually(t, "it counts as delivered", func() bool { return !await(t, r.askUndelivered())["call"] })
+	})
+}
+
+func TestQuestionsThatComeTogetherShareOneSearchOfTheConnections(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.path.lose(p.port, everything)
+		r.Send(p.notice("news"))
+		s := r.site(nearEnd)
+		s.mu.Lock()
+		c := s.streams.all()[0]
+		s.mu.Unlock()
+		var answers []<-chan map[ident.CallID]bool
+		c.mu.Lock()
+		for range 100 {
+			answers = append(answers, r.askUndelivered())
+		}
+		c.mu.Unlock()
+		searches := map[any]bool{}
+		for _, answer := range answers {
+			calls := await(t, answer)
+			if searches[reflect.ValueOf(calls).UnsafePointer()] = true; !calls["call"] {
+				t.Fatal("it counts as delivered")
+			}
+		}
+		if len(searches) > 2 {
+			t.Errorf("100 questions took %d searches", len(searches))
+		}
 	})
 }
 

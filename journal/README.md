@@ -152,6 +152,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 
 ## Speed and size
 
+- [where-the-time-goes](where-the-time-goes.md): The main job at full size on separate machines, phase by phase beside its limits, and what it found.
 - [baseline](baseline.md): The commit against which later ones were measured.
 - [past-runs](past-runs.md): The measurements of earlier commits, the failed runs too.
 - [call-rate](call-rate.md): The first measurements of calls a second.

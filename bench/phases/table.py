@@ -84,8 +84,8 @@ def add_takeovers(phases: dict[str, Phase], takeovers: list[Json], loss: float) 
 
 
 def add_events(phases: dict[str, Phase], events: Iterable[Json], names: dict[str, str], lost: set[str], loss: float) -> None:
-    """Adds what phones and carriers saw. New calls count only if they were sent to a survivor."""
-    reinvited: set[int] = set()
+    """Adds what phones and carriers saw. Re-INVITEs count if they moved an anchor off a lost server, and new calls if they were sent to a survivor."""
+    anchors: dict[int, str] = {}
     silences: dict[int, Json] = {}
     sources: dict[int, str] = {}
 
@@ -96,10 +96,10 @@ def add_events(phases: dict[str, Phase], events: Iterable[Json], names: dict[str
         at = event["at"] / 1e9
         if (r := event.get("registration")) and r["reason"] == "boot" and r["status"] == 200:
             phases["Phones registered"].add(server(r["server"]), at, at - r["started"] / 1e9)
-        elif (r := event.get("request")) and r["method"] == "INVITE" and r["status"] == 200 and not r.get("prompted"):
-            if loss < at < loss + AFTERMATH and r["end"] not in reinvited:
-                reinvited.add(r["end"])
-                phases["Re-INVITEs answered"].add(server(r["from"]), at, at - loss)
+        elif path := event.get("path"):
+            before, anchors[path["end"]] = anchors.get(path["end"]), server(path["anchor"])
+            if before in lost and anchors[path["end"]] not in lost and at > loss:
+                phases["Re-INVITEs answered"].add(anchors[path["end"]], at, at - loss)
         elif (gap := event.get("gap")) and gap["from"] / 1e9 < loss + 0.2 < gap["to"] / 1e9:
             silences[gap["end"]] = gap
         elif (source := event.get("source")) and at < loss + AFTERMATH:

@@ -48,6 +48,9 @@ An endless loop or an overflow of the stack cannot be recovered. The claims of a
 
 Those figures are reckoned, not measured. In the simulation, four heirs die before the call is ended, in each of 20 seeds, and another call of the same phone goes on.
 
+One death cannot be enough while a server dies without a word. Its heir then sees just what it sees after a power cut, and must keep every call. Nor can one trial be, since a second crash may fall between a call's two writes.
+A dying server could name the call: as it exits after a panic in the owner's code, or from the watchdog while the stack grows. The owner's panic may have another cause than the call that it was running, so even that should end a call only at the second death. It needs a new message between servers, has no known trigger, and is not built.
+
 ## The exit
 
 `panics.Exit` is deferred after each clean-up that waits for other goroutines. It first used the runtime's status, 2. That would have left the node down,

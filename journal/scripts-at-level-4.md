@@ -32,4 +32,14 @@ Of the first runs, 186 were on 18063cf3, 59 on 503bbd4a, 61 on 7e3faa04 and 422 
 
 All others that failed at first said ok in a later run, `history-hook-drain-silences-late-offer` and `calls-pickup-dials-emergency` only in their third. Crowded cores are the likely cause, since meters were seconds late and clusters did not start, but none was traced.
 
+**Five of those, later.** These ran at 8dafc62f or shortly before it. Crowded means two or three runs on one pair of cores.
+
+| Script | Runs | What was found |
+|---|---|---|
+| `sounds-backlog-lost-past-half-hour` | 1, ok | The three recordings were whole, with no gap over 241 ms. |
+| `office-heir-turns-night-switch-again` | 1, ok | All 15 rounds were right. |
+| `history-silent-bye-as-store-returns-billed-short` | 12 crowded: 3 ok, 4 BUG and 5 trouble | Six runs logged every copy of each BYE. 35 of their 144 bills were 1.5 to 11 s short, and each had a doubt that covered that. In none of the 35 did the copies keep their timer: the second came 0.56 to 1.3 s after the first, or had not come when the bill closed. The phones share the cores, so they probably sent late. Such a gap is also what the network's repeat of a late copy gives, so trusting it could bill 8 s too much, and the product was left as it is. One further bill was 1.3 s long, which was not traced. |
+| `sites-far-backups-dropped` | 6 crowded: 3 ok and 3 BUG | No connection was reset, which is what the script is about. 4, 1 and 1 calls were lost. In the two that were read, an end's INFO or re-INVITE began over 25 s before the site was lost, and had no answer in 32 s. The one whose logs were read had a store that kept losing its leaders, and took no write for seconds at a time. That is [the starved cluster's bug](bugs/starved-cluster-loses-calls.md). |
+| `gray-slow-disks-stall-takeover` | 2 crowded, both ok | No call was lost, so the 16 were not traced. The lab called both runs void, since its cores were 97% busy and the warm-up fell short. One had nine bills that its judge counts as wrong. The two that were read were about 3 s short, within their doubts. |
+
 **What to do differently.** Scripts with six nodes or more (`history-*`, `sites-*`, `gray-*`) need four cores each. On shared pairs about one in five of them failed, and each had to be run twice.

@@ -13,6 +13,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [lease-length](lease-length.md): Why the lease lengthens itself, and why it used to be 160 ms.
 - [warden](warden.md): A second process gives up the lease at once when its server dies.
 - [kernel-gate](kernel-gate.md): How nftables stops a frozen server's packets at its deadline.
+- [gate-without-commits](gate-without-commits.md): Why a packet on loopback renews the gate, and neither a transaction nor BPF.
 - [when-to-report](when-to-report.md): How a member tells "they are gone" from "I was gone".
 - [common-stalls](common-stalls.md): Why the cluster waits when all servers are slow together.
 - [one-time](one-time.md): Why the cluster has one time, whatever the machines' clocks say.

@@ -1,5 +1,7 @@
 # The kernel's gate: slots in a set, not a rule that is replaced
 
+A renewal is [no longer a transaction](gate-without-commits.md). The sets and the rules below are the same.
+
 ## Problem
 
 The kernel must stop an incarnation's packets at its deadline even when the process is frozen or dead. The deadline moves every 16 ms.

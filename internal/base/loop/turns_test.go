@@ -141,9 +141,10 @@ func TestWhatIsReadOnABeatIsAnsweredOnIt(t *testing.T) {
 			}
 			return false
 		})
+		l.flushes.Store(0)
 		l.load(busily, time.Second)
-		if reads.Load() < int64(time.Second/priority.Beat)-1 || late.Load() != 0 {
-			t.Fatalf("%d reads, answered %v late in all", reads.Load(), time.Duration(late.Load()))
+		if beats := int64(time.Second / priority.Beat); reads.Load() < beats-1 || late.Load() != 0 || l.flushes.Load() > beats+2 {
+			t.Fatalf("%d reads, answered %v late in all, with %d flushes", reads.Load(), time.Duration(late.Load()), l.flushes.Load())
 		}
 		stop()
 		if waited := l.load(busily, time.Second); waited > 2*priority.Beat {

@@ -161,6 +161,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [store-at-size](store-at-size.md): The limits of etcd's one apply loop.
 - [ledger-at-size](ledger-at-size.md): The bottlenecks that came after the ledger.
 - [pacing](pacing.md): System calls, wake-ups and batching around a call's steps.
+- [turns](turns.md): A busy call loop reads, runs and sends on a beat, and what that gained and cost.
 - [cost-of-parsing-and-encoding](cost-of-parsing-and-encoding.md): What parsing, encoding and routing cost.
 - [garbage-of-a-call](garbage-of-a-call.md): What a call allocates, what was removed, and why reusing a step failed.
 - [overload](overload.md): Refusing excess calls early and fairly.

@@ -55,6 +55,12 @@ Two methods can. In *slots*, a running cluster switches between settings every 5
 The two silences of 204 ms had a lease that had grown on the stalling host, so they show no gain. The last three runs of the first two rows, and the last two rows, are of ac2e4ccf, which has other changes too.
 One run of 12,000 TLS phones had a false takeover while they booted, before the change to the marks. Its nodes' logs were not kept, and the cause is not known.
 
+One series seemed to show a nearly idle cluster's CPU rising from 24 to 29 ms a call, at 50 calls a second. That did not repeat.
+Run at once, 5cdc119e took 27.7, 25.7 and 29.0 ms, the suspected 3f1b4407 took 26.8, 23.1 and 27.9, and a build with all of this entry's changes 25.4, 24.5 and 26.0.
+Run in turn, the first took 27.2, 28.5 and 29.1, and the last 23.7, 27.0 and 23.8. Its third run had two takeovers without a fault, on a machine with a load of over 60.
+
+A separate comparison of turns alone at 1,500 calls a second, with the phones on cores of their own, gave less: 3,092, 3,329 and 3,454 µs against 3,030, 3,185 and 3,078. The median set-up went from 21 to 37 ms to 42 to 53.
+
 ## What failed, and wrong guesses
 
 - **We expected 20% from turns, as the trial patch gave, and got 10%.** That patch also paced the other loops by 8 ms and was measured on another machine. We did not find which part of the difference is which.

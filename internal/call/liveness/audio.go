@@ -12,6 +12,7 @@ import (
 type audio struct {
 	latest    hearing
 	unheardAt time.Time // The date of the last report of a holder that had had nothing.
+	deafUntil time.Time // From when that holder would have had any packet.
 	openedAt  time.Time // When the end was last given an anchor.
 	lastAt    time.Time // Of the last packet that this owner was told of.
 	brokeAt   time.Time // Of the last packet before the latest stop, even if the audio is back.
@@ -61,7 +62,11 @@ func (a *audio) lostByHolder() bool { return a.unheardAt.After(a.latest.at) }
 
 // outdates reports whether a stop that followed the latest hearing may have gone unreported for the lapse.
 func (a *audio) outdates(l lapse) bool {
-	byOldHolder := (l.kind == moved || a.lostByHolder() && !a.outlived(l)) && a.latest.first.Before(l.From) && a.latest.at.Sub(l.To) < closeEnough
+	overlap := closeEnough
+	if l.kind == moved && a.lostByHolder() { // In a planned move the last holder goes on hearing for a while.
+		overlap += media.YieldTime
+	}
+	byOldHolder := (l.kind == moved || a.lostByHolder() && !a.outlived(l)) && a.latest.first.Before(l.From) && a.latest.at.Sub(l.To) < overlap
 	return byOldHolder || l.To.Sub(a.latest.last) >= closeEnough
 }
 
@@ -111,4 +116,18 @@ func (a *audio) witnessedStop() bool {
 	h := &a.latest
 	paused := a.pausedAt.After(txn.Latest(a.heldAt, h.since))
 	return h.witnessed(h.last) && !paused && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < Precision && l.To.After(h.at) })
+}
+
+// stoppedInMove returns by when the audio had stopped, if that was around a planned move, and else zero. Its two holders are
+// one witness: the last listens until the heir does, and says so in a report from after the move began.
+func (a *audio) stoppedInMove() time.Time {
+	h := &a.latest
+	planned := slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.kind == moved && h.first.Before(l.From) && h.at.After(l.From) })
+	switch {
+	case !planned || !a.lostByHolder() || !h.witnessed(h.last) || a.deafUntil.Sub(h.at) > datingError || a.unheardAt.Sub(a.deafUntil) < media.StoppedAfter:
+		return time.Time{}
+	case h.flowing:
+		return txn.Latest(h.last, a.deafUntil)
+	}
+	return h.last
 }

@@ -90,11 +90,27 @@ func (e *Evidence) end() Moment {
 		raise(&m.Earliest, e.presumed())
 	}
 	// An end that has never paused left when an anchor that was listening had its last packet, unless that was for a hold.
-	if stop := e.lastStop(); !stop.IsZero() && e.audio.witnessedStop() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(stop) && e.mayHaveHungUp(stop) {
+	if stop := e.witnessedStop(); !stop.IsZero() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(txn.Earliest(stop, e.audio.latest.last)) && e.mayHaveHungUp(stop) {
 		lower(&m.Latest, txn.Latest(stop.Add(lastPacketError), m.At))
 	}
 	lower(&m.Earliest, m.At)
 	return m
+}
+
+// witnessedStop returns when the audio of an end that has never paused stopped for good, or zero if no anchor can tell.
+func (e *Evidence) witnessedStop() time.Time {
+	a := &e.audio
+	if stop := e.lastStop(); !stop.IsZero() && a.witnessedStop() {
+		return stop
+	}
+	pausedAt := a.pausedAt
+	if a.latest.flowing {
+		pausedAt = a.brokeAt
+	}
+	if !a.expected || e.pauses() || !e.found(saidBye) || !a.heldAt.Before(a.latest.last) || pausedAt.After(a.heldAt) {
+		return time.Time{}
+	}
+	return a.stoppedInMove()
 }
 
 // mayHaveHeld reports whether the end may have stopped its audio to ask for a hold. Either a request came then or later,

@@ -151,6 +151,7 @@ func (w *Watch) Report(r media.Report) {
 	}
 	if !r.Heard { // Its address has a new holder, which may never hear it.
 		raise(&w.audio.unheardAt, r.At)
+		raise(&w.audio.deafUntil, r.At.Add(-r.Listened))
 		w.InterruptReports(Outage{r.At, r.At})
 		return
 	}

@@ -15,12 +15,15 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [kernel-gate](kernel-gate.md): How nftables stops a frozen server's packets at its deadline.
 - [gate-without-commits](gate-without-commits.md): Why a packet on loopback renews the gate, and neither a transaction nor BPF.
 - [when-to-report](when-to-report.md): How a member tells "they are gone" from "I was gone".
+- [forgetting-a-stall](forgetting-a-stall.md): Why one stall that all machines share no longer lengthens the lease for minutes, and what that costs.
 - [common-stalls](common-stalls.md): Why the cluster waits when all servers are slow together.
 - [one-time](one-time.md): Why the cluster has one time, whatever the machines' clocks say.
 
 ## Takeover
 
 - [standbys](standbys.md): A copy of each call's audio state brings the audio back without the store.
+- [fixed-partners](fixed-partners.md): Standbys that stay when another server goes.
+- [one-plan-for-a-site](one-plan-for-a-site.md): A survivor's plans, lists, routes and loans when a site goes.
 - [warm-heirs](warm-heirs.md): The earlier choice against standbys.
 - [audio-before-the-claim](audio-before-the-claim.md): Reopening the audio before the calls are claimed.
 - [heirs-in-the-fence](heirs-in-the-fence.md): Naming an address's next holder in the fence, which saves a write.
@@ -103,6 +106,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 
 - [audio-engines](audio-engines.md): Sockets, a packet ring or nftables.
 - [kernel-forwarding](kernel-forwarding.md): Forwarding settled streams in the kernel.
+- [cheaper-notes](cheaper-notes.md): What SRTP's notes cost, and why there are no cells.
 - [audio-hop](audio-hop.md): Carrying audio between two servers.
 - [audio-under-load](audio-under-load.md): Audio on a machine with no idle core.
 - [latching](latching.md): Deciding which source is the phone behind a NAT.

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"stayline/internal/cluster/lease"
 	"stayline/internal/lab/harness"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
@@ -26,7 +25,7 @@ import (
 var script []byte
 
 // Run plays the demo in an empty folder, with the stayline at self.
-func Run(ctx context.Context, self, dir string, shortestLease time.Duration, progress io.Writer) (*judge.Report, error) {
+func Run(ctx context.Context, self, dir string, lease time.Duration, progress io.Writer) (*judge.Report, error) {
 	path := filepath.Join(dir, "demo.yaml")
 	if err := os.WriteFile(path, script, 0o600); err != nil {
 		return nil, err
@@ -35,7 +34,7 @@ func Run(ctx context.Context, self, dir string, shortestLease time.Duration, pro
 	if err != nil {
 		return nil, err
 	}
-	s.Lease = scenario.Millis(shortestLease.Seconds() * 1000)
+	s.Lease = scenario.Millis(lease.Seconds() * 1000)
 	fmt.Fprintf(progress, "Starting %d servers on this machine...\n", s.Servers)
 	// A network of its own, clear of `cluster up` and most likely of another demo.
 	loopback := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, byte(128 + 2*rand.IntN(63))}), 15)
@@ -76,8 +75,8 @@ func (n *narrator) Second(at time.Duration, now trace.Progress) {
 	}
 }
 
-// Heard tells what the callers heard, in a demo that ran as root or did not.
-func Heard(report *judge.Report, asRoot bool) string {
+// Heard tells what the callers heard.
+func Heard(report *judge.Report) string {
 	if len(report.Faults) == 0 {
 		return report.Summary()
 	}
@@ -88,10 +87,6 @@ func Heard(report *judge.Report, asRoot bool) string {
 	line("\nWhat the callers heard when %s died:", fault.Nodes[0])
 	line("  %d calls went through it, and %.0f were lost.", fault.CallsHit, report.Pass[scenario.LostSavedCalls].Measured)
 	line("  Their audio paused for %.0f ms (median), and %.0f ms at worst.", silence.P50, silence.Worst)
-	if cautious := float64(lease.Cautious.Milliseconds()); !asRoot && silence.P50 >= cautious {
-		line("  Without root the servers have no real-time priority, so a silent one gets %.0f ms to answer. As root, or installed, it gets %d ms.",
-			cautious, lease.Default.Milliseconds())
-	}
 	line("  %d of them were in a voice menu. Of %d entries there, %d were asked for again, and %.0f led to a wrong place.",
 		fault.CallsInMenus, report.Traffic.MenuEntries, report.Traffic.AskedAgain, report.Pass[scenario.WrongDigits].Measured)
 	line("  The longest pause in any other call was %.0f ms; packets are 20 ms apart.", max(20, report.Unlimited[scenario.BystanderGap]))

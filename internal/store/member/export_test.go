@@ -163,7 +163,7 @@ func Terms(ctx context.Context, client *etcd.Client, of cluster.Member) (terms [
 func (m *Member) MayJoinLedgerAtOnce() bool { return m.ledger.joins.Tokens() >= 1 }
 
 // DiskHangs reports whether a write has taken so long that the member does not count in a removal.
-func (m *Member) DiskHangs() bool { return m.site.health.stall() > hungAfter }
+func (m *Member) DiskHangs() bool { return !m.site.health.report(cluster.Member{}).takesWrites() }
 
 // AmongUnbroken reports whether the member could go on in both logs as after a pause.
 func (m *Member) AmongUnbroken() bool { return m.AmongUnbrokenInRoot() && m.ledger.amongUnbroken() }

@@ -22,6 +22,8 @@ const (
 	hungAfter     = time.Second
 )
 
+func (r report) takesWrites() bool { return r.Stall <= hungAfter+2*r.Sync }
+
 // countVoters counts the members that are fit and have a vote in both logs, even in the middle of an election. It stops at a majority.
 func countVoters(ctx context.Context, client *probe.Client, members []cluster.Member, fit func(report) bool) (count int) {
 	for _, reports := range describe.Each(ctx, client, members, reachPatience, struct{}{}) {
@@ -38,7 +40,7 @@ func countVoters(ctx context.Context, client *probe.Client, members []cluster.Me
 func (s *site) answerReach(ctx context.Context, members []cluster.Member) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(ctx, reachPatience)
 	defer cancel()
-	for countVoters(ctx, s.client.Probe(), members, func(r report) bool { return r.Stall <= hungAfter+2*r.Sync }) < store.Majority(len(members)) {
+	for countVoters(ctx, s.client.Probe(), members, report.takesWrites) < store.Majority(len(members)) {
 		if !clock.Pause(ctx, greetEvery) {
 			return struct{}{}, ctx.Err()
 		}

@@ -13,6 +13,7 @@ var signalling atomic.Uint32
 func SetSignallingDSCP(dscp uint8) { signalling.Store(uint32(dscp)) }
 
 // MarkSignalling lets a network with QoS put a socket's packets ahead of bulk traffic. A listener's connections inherit it.
+// Linux derives a new SO_PRIORITY from the mark, so any other priority must be set afterwards.
 func MarkSignalling(fd int) {
 	class := int(signalling.Load()) << 2
 	// A socket of one family refuses the other's option.

@@ -742,6 +742,25 @@ func TestAKilledHoldersKernelResetsNothing(t *testing.T) {
 	p.wantAnswered(request)
 }
 
+// An heir restores a quiet connection, and is killed before the phone has said anything more.
+func TestAKilledHeirsKernelResetsNothing(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.takeOver(r.crash(), func() {})
+		var left []marks.Mark
+		for deadline := time.Now().Add(patience); len(left) == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			r.backup.locked(func() { left = slices.Collect(maps.Values(r.backup.marks)) })
+		}
+		r.site(nearEnd).stopAccepting()
+		nettest.Must(t, r.streamOf(p.flow).wire.Close())
+		r.Close()
+		request := p.Register()
+		p.send(request)
+		time.Sleep(lull)
+		r.takeOver(left, func() {})
+		p.wantAnswered(request)
+	})
+}
+
 func TestAMarkedConnectionAnswersTCPKeepAlives(t *testing.T) {
 	r := newCrashRig(t)
 	if r == nil {

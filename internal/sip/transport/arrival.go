@@ -58,8 +58,9 @@ func (a *arrival) restore(t *Transport) (*net.TCPConn, error) {
 	dialer := t.dialer()
 	if a.Kept {
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {
+			err := t.control(network, address, raw) // First, since it resets the priority.
 			_ = rawconn.Control(raw, func(fd int) error { return setPriority(fd, gate.AcknowledgeOnly(a.TCP.Next.Receive)) })
-			return t.control(network, address, raw)
+			return err
 		}
 	}
 	state := a.TCP.After(time.Since(a.since))

@@ -13,8 +13,6 @@ import (
 )
 
 func TestSIPCarriesTheMarkOfSignalling(t *testing.T) {
-	const dscp = 40
-	rawconn.SetSignallingDSCP(dscp)
 	r := newRig(t, someIP(), Config{})
 	phone, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(r.ip, sipPort)))
 	nettest.Must(t, err)

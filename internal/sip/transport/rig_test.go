@@ -20,6 +20,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"
@@ -80,7 +81,11 @@ func (r *rig) hold(ip netip.Addr, epoch ident.Epoch) {
 	nettest.Must(r.t, r.Hold(cluster.Address{IP: ip, Epoch: epoch, Planned: r.planned}))
 }
 
+// dscp is a node's default. Sockets behave otherwise without one.
+const dscp = 40
+
 func idleRig(t *testing.T, cfg Config) *rig {
+	rawconn.SetSignallingDSCP(dscp)
 	r := &rig{t: t, arrivals: make(chan input, 4096), failures: make(chan sip.Packet, 4096)}
 	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.SIP.WSSPort, cfg.Log = sipPort, tlsPort, wssPort, slog.New(slog.DiscardHandler)
 	if cfg.Gate == nil {

@@ -53,11 +53,11 @@ func (p *Player) Cue(samples []int16) {
 func (p *Player) SetDynamic(law media.Codec) { p.dynamic = law }
 
 // Next writes the next packet into buffer. Frame counts FrameTimes on the caller's clock. It returns nil
-// for a payload type other than G.711's.
+// before the first Cue, and for a payload type other than G.711's.
 func (p *Player) Next(buffer []byte, frame int64, payloadType uint8) packet.RTP {
 	codecs := media.Codecs{Play: p.dynamic, G711: payloadType}
 	codec := codecs.Of(payloadType)
-	if codec == media.NoCodec {
+	if codec == media.NoCodec || len(p.samples) == 0 {
 		return nil
 	}
 	law := g711.EncodeUlawFrame

@@ -91,3 +91,10 @@ func TestAKeepAliveIsAValidReportEveryFiveSecondsOfAHold(t *testing.T) {
 		t.Errorf("they came at the frames %v", frames)
 	}
 }
+
+// An anchor gets its order a moment before its player is cued, and a frame may fall in between.
+func TestAPlayerThatIsNotYetCuedPlaysNothing(t *testing.T) {
+	if p := NewPlayer().Next(make([]byte, 200), 1, media.TypePCMU); p != nil {
+		t.Errorf("it played %d bytes", len(p))
+	}
+}

@@ -151,7 +151,8 @@ func (n *node) configure(i int, options *traffic.Options) error {
 }
 
 func (n *node) configureServer(i int, options *traffic.Options) {
-	own, mode := []netip.Addr{address(100 + 2*i), address(101 + 2*i)}, "arp, interface: eth0"
+	// The rig's switch freezes no address, and the next fault waits until each server has its own back.
+	own, mode := []netip.Addr{address(100 + 2*i), address(101 + 2*i)}, "arp, interface: eth0, flap_window: 1s"
 	if options.Fixed {
 		own, mode = []netip.Addr{n.endpoint}, "fixed"
 	}

@@ -284,6 +284,23 @@ func TestALateAckLetsItsCallerHearBeforeItIsSaved(t *testing.T) {
 	expect(w, "that its anchor opens at once", w.calls()[0].machine.Step(w.env(), ack).FirstAudio, true)
 }
 
+// An heir would grant the same SRTP indexes again.
+func TestALateSignOpensNoAnchorBeforeItsGrantIsSaved(t *testing.T) {
+	for _, wantsLane := range []bool{false, true} {
+		w := newWorld(t, none, -1)
+		desk := w.phone("100")
+		desk.silent = true
+		a := desk.Dial(outside)
+		w.lose(" ACK\r\n")
+		w.rings(w.carrier("first")).Answer()
+		w.wait(2 * time.Second)
+		anchor, _ := w.anchorOf(a)
+		sent := media.Sent{Key: 1, Sender: 1, Wants: [media.Lanes]media.Want{{Lane: wantsLane, RTP: true}}}
+		report := media.Report{Anchor: anchor.Anchor, At: w.now, Heard: true, Packets: 5, Began: 100 * time.Millisecond, Listened: 2 * time.Second, Sent: sent}
+		expect(w, "that its anchor opens at once", w.calls()[0].machine.Step(w.env(), call.Reported{Report: report}).FirstAudio, !wantsLane)
+	}
+}
+
 func TestCallerWhoseSignStillWaitsGoesOnHearing(t *testing.T) {
 	w := newWorld(t, none, -1)
 	desk := w.phone("100")

@@ -132,7 +132,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	s.Script.take(s, event)
 	s.Recorders.take(s, event)
 	out := s.settle()
-	if unbilled != nil && unbilled.State == leg.Up && unbilled.Life.Confirmed() && s.Script == nil && showsAnswer(event) {
+	if unbilled != nil && unbilled.State == leg.Up && unbilled.Life.Confirmed() && s.Script == nil && showsAnswer(event) && !s.Grants() {
 		out.FirstAudio = true
 	}
 	if _, report := event.(Reported); report && out.Deferrable && s.OnlyWitnessed() {

@@ -47,6 +47,9 @@ func (t *Turn) NoteIf(made bool, change Change) {
 	}
 }
 
+// Grants reports whether the step gives an anchor something that it must not use before the save.
+func (t *Turn) Grants() bool { return t.changes&Granted != 0 }
+
 // OnlyWitnessed reports whether the step is to be saved for nothing but evidence.
 func (t *Turn) OnlyWitnessed() bool { return t.changes&^Learnt == Witnessed }
 

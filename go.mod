@@ -2,6 +2,9 @@ module stayline
 
 go 1.26.0
 
+// Go would listen by multipath TCP, which refuses several of the options that internal/base/rawconn sets.
+godebug multipathtcp=0
+
 require (
 	filippo.io/age v1.4.0
 	github.com/agnivade/levenshtein v1.2.2

@@ -35,5 +35,26 @@ These runs alternated on a quiet machine with 32 cores, and each started all 41 
 
 The host withheld 68 s in the run of 37. Twelve gain little, and would put 9 MB ahead of a fence.
 
-**The target of 15 s is missed.** Three quarters of the time is now one core's work before anything is stored: parsing YAML, JSON both ways, and the checks of the change.
-Those would have to be split by tenant. Chunks shrink to 29% under zstd, which would shorten the storing, but needs a new stored form and cannot reach the target by itself. It was not tried under load.
+That missed the target of 15 s. Three quarters of the time was one core's work before anything is stored.
+Chunks shrink to 29% under zstd, which would shorten the storing, but needs a new stored form.
+
+### One core's work
+
+The steps were timed in one process on three cores of a busy machine, with each build in turn, three times. Each row has the changes above it. All gave the same chunks and the same difference, byte for byte.
+
+| Change | Reading the YAML, s | Its CPU, s | Working out the change, s |
+|---|---|---|---|
+| Before | 8.3, 7.4, 7.0 | 15.5, 14.1, 13.2 | 7.4, 6.7, 7.9 |
+| A line meets a pattern only if a test of its bytes says that it could match | **5.1, 4.3, 5.9** | 5.9, 4.9, 6.7 | 7.8, 7.3, 9.1 |
+| The list of tenants is cut between items, and parsed on all cores | **1.9, 1.9, 2.3** | 5.4, 5.3, 6.3 | 7.9, 8.8, 8.8 |
+| Maps and the merged chunk have their size from the start; a new number's owner is not looked up for a warning | 1.9, 2.3, 2.3 | 5.2, 6.4, 6.4 | **5.7, 7.4, 6.4** |
+| A phone's extension is looked for among the features, and not five times among all writes | 2.1, 2.2, 2.0 | 5.9, 6.1, 5.6 | **5.2, 5.5, 6.2** |
+
+JSON was a wrong suspect: it takes 0.2 to 0.6 s to write and 0.6 to 1.1 s to read, and was left alone. The searches, which had been spread over the cores, were more than half of the reader's CPU.
+The cut needs no parser of its own. A piece that is cut wrongly is refused by the library, and any refusal has the file read whole, so messages and lines are the same. A file with one large tenant gains nothing from it.
+
+With three nodes and the command on the same three cores and no distance, `stayline apply` took 12.6 s, and 13.3 s under the profiler. The first chunk was stored after 11.5 and 9.8 s.
+**It has not been timed across the sites since.** With 32 cores we expect about 8 s before the first chunk, so 13 to 17 s in all, and the target is in doubt.
+
+What is left on the server is flat: 2.6 s to check, hash and note each thing, of which a third is cache misses in two maps of a million keys, 0.8 s to sort and cut the chunks, and 0.8 s for the difference.
+It stays on one core, so it takes no more from calls and leases than before. Splitting it by tenant would need the order of problems, and the numbers and domains that tenants share, to be merged afterwards.

@@ -56,7 +56,7 @@ type Server struct {
 	// ProbesWork says that an end has answered a probe, of this server or of one that it has seen in the view.
 	ProbesWork bool  `cbor:"62,keyasint,omitempty"`
 	Place      Place `cbor:"180,keyasint,omitzero" level:"1"`
-	// Segments are the subnets in which it can announce an address by ARP. Without any it is taken to draw from anywhere.
+	// Segments are the subnets from which ARP or its hook can bring it an address. Without any it is taken to draw from anywhere.
 	Segments []netip.Prefix `cbor:"181,keyasint,omitempty" level:"1"`
 	// MixersFull says that its rooms take no more parties.
 	MixersFull bool `cbor:"150,keyasint,omitzero" level:"2"`

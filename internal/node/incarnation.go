@@ -241,7 +241,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)
 		},
 		Move: cfg.Addresses.Move(), Network: in.network(),
-		Received: in.received.Load, Landmarks: &in.node.landmarks, Ping: in.node.ping,
+		Received: in.received.Load, Flaps: &in.node.flaps, Landmarks: &in.node.landmarks, Ping: in.node.ping,
 		SamplePhones: func(n int, done func([]sip.Flow)) {
 			in.registrarLoop.Post(func() { done(in.registrar.Sample(n)) })
 		},

@@ -34,6 +34,7 @@ import (
 	"stayline/internal/records/archive"
 	"stayline/internal/records/unsaved"
 	"stayline/internal/server/health"
+	"stayline/internal/server/holder"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/push"
 	"stayline/internal/sip/shaken"
@@ -71,6 +72,7 @@ type node struct {
 
 	joined    bool             // It has had an incarnation.
 	landmarks health.Landmarks // On the loop of each incarnation in turn.
+	flaps     holder.Flaps     // Likewise.
 
 	// mu orders the views that the running incarnation is given.
 	mu        sync.Mutex
@@ -84,6 +86,9 @@ type node struct {
 // what it holds. It begins again whenever the store gives up the history that the node has followed.
 func Run(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *slog.Logger) error {
 	rawconn.SetSignallingDSCP(*cfg.WithDefaults().DSCP)
+	if err := rawconn.SetOwnAddress(cfg.Endpoint.Addr()); err != nil {
+		return err
+	}
 	for {
 		err := runOnce(ctx, cfg, leave, log)
 		if !errors.Is(err, member.ErrParted) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/config"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/setup"
 )
@@ -30,7 +29,7 @@ func (in *incarnation) setSegments(segments []netip.Prefix) {
 }
 
 func (n *node) segments() []netip.Prefix {
-	if n.cfg.Addresses.Mode != config.ModeARP {
+	if !n.cfg.Addresses.StayInSubnet() {
 		return nil
 	}
 	networks, err := setup.Networks()

@@ -15,6 +15,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 )
@@ -37,7 +38,7 @@ type portWatch struct {
 }
 
 func (n *node) watchPorts(ctx context.Context) error {
-	dialer := net.Dialer{Timeout: knockPatience, LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.cfg.Endpoint.Addr(), 0))}
+	dialer := net.Dialer{Timeout: knockPatience, Control: rawconn.BetweenNodes, LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.cfg.Endpoint.Addr(), 0))}
 	watch := portWatch{self: n.cfg.Name, answers: func(ctx context.Context, port netip.AddrPort) bool {
 		conn, err := dialer.DialContext(ctx, "tcp", port.String())
 		if err == nil {

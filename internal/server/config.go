@@ -44,6 +44,8 @@ type Config struct {
 	SteadyAfter time.Duration
 	// WasCutOff says that the node's last incarnation was replaced for being cut off from its phones.
 	WasCutOff bool
+	// Flaps is the node's, for each of its incarnations in turn.
+	Flaps *holder.Flaps
 	// Landmarks and Ping are for health.ReachConfig.
 	Landmarks *health.Landmarks
 	Ping      func(host netip.Addr, answered func())

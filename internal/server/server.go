@@ -167,7 +167,7 @@ func (s *Server) wire(cfg Config) {
 			s.absence.Part(ip, unserved)
 		},
 	})
-	s.mover = holder.NewMover(s.addresses, copiedConnections{cfg.Connections, s})
+	s.mover = holder.NewMover(s.addresses, copiedConnections{cfg.Connections, s}, cfg.Flaps)
 	s.invites = holder.NewInvitations(s.mover, cfg.Network)
 	if cfg.Received == nil {
 		cfg.Received = func() uint64 { return 0 }

@@ -55,7 +55,8 @@ func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {
 			loop, sent := looptest.New(), 0
 			view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{1: {Incarnation: 1}, owner: {Incarnation: owner}}}
 			s := New(Config{
-				Self: view.Servers[1], Lease: 160 * time.Millisecond, Loop: loop, Log: slog.New(slog.DiscardHandler), Store: parttest.Dead,
+				Flaps: new(holder.Flaps),
+				Self:  view.Servers[1], Lease: 160 * time.Millisecond, Loop: loop, Log: slog.New(slog.DiscardHandler), Store: parttest.Dead,
 				Ledger: ledgertest.New().Session(t.Context(), 1),
 				Relay:  unused{}, Trunks: unused{}, Addresses: noAddresses{},
 				Directory: func() directory.Directory { return new(directory.Snapshot) },

@@ -118,7 +118,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		Guard: guard, Relay: in.relay, Addresses: in, Network: in, Move: w.plan.Move, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		Office: in, Seal: in.seal, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.stalled = true; in.holder.AskReplacement(n.boot()) },
-		Landmarks:      &n.landmarks, Ping: n.ping,
+		Flaps:          &n.flaps, Landmarks: &n.landmarks, Ping: n.ping,
 		Hearing: in.relay.hearing, Silence: in.relay.silence, Undelivered: w.undelivered(), SpoolDisk: n,
 		SamplePhones: func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/server/health"
+	"stayline/internal/server/holder"
 	"stayline/internal/store"
 )
 
@@ -44,6 +45,7 @@ type node struct {
 
 	disk      *disk // Only stories give it one.
 	landmarks health.Landmarks
+	flaps     holder.Flaps
 	pings     bool // Ends answer its pings. Only stories set it.
 
 	deaf, mute     int           // The number of partitions in force, each way.

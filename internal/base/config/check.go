@@ -89,6 +89,7 @@ func (c *checker) addresses(n Node) {
 	c.require(a.Mode != ModeARP || a.Interface != "", "addresses.interface", "name the interface on the shared network, such as eth0")
 	c.require(a.Mode != ModeHook || len(a.Hook) > 0, "addresses.hook", "name the program that moves an address, such as [/usr/local/bin/move-ip]")
 	c.require(a.MoveTime >= 0 && a.MoveTime <= longestMove, "addresses.move_time", "write a time of at most %v, such as 2s", longestMove)
+	c.require(!a.WithinSubnet || a.Mode == ModeHook && a.Interface != "", "addresses.within_subnet", "it is for the mode hook, and needs addresses.interface")
 	c.require(a.FlapWindow == 0 || a.FlapWindow > 0 && a.Mode == ModeARP, "addresses.flap_window", "write a time such as 3m, and only in the mode arp")
 	c.require(a.MoveTime == 0 || a.Mode != ModeFixed && a.Mode != ModeLoopback, "addresses.move_time", "the network moves no address in the mode %s; remove it", a.Mode)
 	for i, ip := range a.Own {

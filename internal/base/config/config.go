@@ -87,11 +87,16 @@ type Addresses struct {
 	BGP       BGP          `yaml:"bgp,omitempty"`
 	// MoveTime is the longest that the network takes from a request until it delivers an address to its new holder.
 	MoveTime time.Duration `yaml:"move_time,omitempty"`
+	// WithinSubnet, for hook, says that the program can bring only addresses of the interface's subnets, as in AWS.
+	WithinSubnet bool `yaml:"within_subnet,omitempty"`
 	// FlapWindow, for arp, is the time over which the switches count an address's moves: 3m.
 	FlapWindow time.Duration `yaml:"flap_window,omitempty"`
 	// Public gives, for an address behind a 1:1 NAT, the one that phones see.
 	Public map[netip.Addr]netip.Addr `yaml:"public,omitempty"`
 }
+
+// StayInSubnet reports whether the server can draw only the addresses of its interface's subnets.
+func (a Addresses) StayInSubnet() bool { return a.Mode == ModeARP || a.WithinSubnet }
 
 // SIP is the same on every server.
 type SIP struct {

@@ -65,3 +65,10 @@ func TestAMistakeInALongFileHasItsLine(t *testing.T) {
 		t.Errorf("got %v, want %v", err, want)
 	}
 }
+
+func TestAnAliasAfterTheListFindsAnItemsAnchor(t *testing.T) {
+	text := []byte("before: &a early\nitems:\n- name: &a inner\n- name: b\nafter: *a\n")
+	if got, ok := decodeInPieces(text, "items", itemsOf, 1); ok && got.After != "inner" {
+		t.Errorf("the alias is %q", got.After)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/base/trouble"
 	"stayline/internal/call/order"
 	"stayline/internal/cluster"
@@ -132,7 +133,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer nodes.Close()
-	listener, err := net.Listen("tcp", cfg.Node.Endpoint.For(ident.Admin).String())
+	listener, err := (&net.ListenConfig{Control: rawconn.FitSegments}).Listen(ctx, "tcp", cfg.Node.Endpoint.For(ident.Admin).String())
 	if err != nil {
 		return err
 	}

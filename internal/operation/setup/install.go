@@ -56,10 +56,10 @@ func Networks() ([]Network, error) {
 	return networks, nil
 }
 
-// Segments returns the subnets in which a server can announce addresses by ARP. It returns none if it does not use ARP,
+// Segments returns the subnets from which a server can draw addresses. It returns none if its mode has no such bound,
 // or if its own addresses show that its link carries more than its interface says.
 func Segments(a config.Addresses, networks []Network) (segments []netip.Prefix) {
-	if a.Mode != config.ModeARP {
+	if !a.StayInSubnet() {
 		return nil
 	}
 	for _, n := range networks {

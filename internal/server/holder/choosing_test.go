@@ -25,7 +25,7 @@ func TestAnIPv6AddressIsClaimedAndServesOnlyItsFamily(t *testing.T) {
 		Addresses: map[netip.Addr]cluster.Address{v4: {IP: v4, Holder: self, Epoch: 1}},
 	}
 	a := NewAddresses(AddressesConfig{Env: parttest.Env(m.loop, view, self, m), Service: m, Takeover: noLoss{}, Own: []cluster.Address{{IP: v6}, {IP: v4}}})
-	m.Mover, a.held[v4], a.Name = NewMover(a, m), heldAddress{epoch: 1}, ""
+	m.Mover, a.held[v4], a.Name = NewMover(a, m, new(Flaps)), heldAddress{epoch: 1}, ""
 	claims := func() bool {
 		a.Claim()
 		m.loop.Advance(time.Millisecond)

@@ -12,20 +12,24 @@ import (
 // One that has moved over mostMoves times stays with its heir, so that its return leaves room for another fault.
 const mostMoves = 2
 
-// flaps has the recent moves of each address, as far as this server has seen them.
-type flaps map[netip.Addr]*recentMoves
+// Flaps has the recent moves of each address, as far as this process has seen them. It outlasts an incarnation, since the
+// switches' count does.
+type Flaps struct{ of map[netip.Addr]*recentMoves }
 
 type recentMoves struct {
 	epoch ident.Epoch
 	at    []time.Time // The last few, oldest first.
 }
 
-func (f flaps) note(view *cluster.View, now time.Time) {
+func (f *Flaps) note(view *cluster.View, now time.Time) {
+	if f.of == nil {
+		f.of = map[netip.Addr]*recentMoves{}
+	}
 	for ip, address := range view.Addresses {
-		moves := f[ip]
+		moves := f.of[ip]
 		if moves == nil {
 			moves = &recentMoves{epoch: address.Epoch}
-			f[ip] = moves
+			f.of[ip] = moves
 		}
 		for ; moves.epoch < address.Epoch; moves.epoch++ {
 			moves.at = append(moves.at[max(0, len(moves.at)-mostMoves):], now)
@@ -34,7 +38,7 @@ func (f flaps) note(view *cluster.View, now time.Time) {
 }
 
 // mustRest reports whether an address that a fault has brought here would flap by going home. The window began at since.
-func (f flaps) mustRest(address cluster.Address, since time.Time) bool {
-	moves := f[address.IP]
+func (f *Flaps) mustRest(address cluster.Address, since time.Time) bool {
+	moves := f.of[address.IP]
 	return !address.Planned && moves != nil && len(moves.at) > mostMoves && moves.at[0].After(since)
 }

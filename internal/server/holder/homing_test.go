@@ -61,6 +61,8 @@ func TestAnAddressThatFaultsKeepMovingRestsBeforeItGoesHome(t *testing.T) {
 			t.Errorf("%s: it stays after one fault", mode)
 		}
 		move(home, true)
+		m.Mover = NewMover(m.addresses, m, m.flaps) // The heir is cut off too, and comes back as another incarnation.
+		m.NoteView()
 		if move(m.Self, false); goesHomeAfter(170*time.Second) != (mode == config.ModeBGP) {
 			t.Errorf("%s: after two faults it takes the wrong way", mode)
 		}

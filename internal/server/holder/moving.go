@@ -33,7 +33,7 @@ type Mover struct {
 
 	departures map[netip.Addr]*departure
 	sentHomeAt time.Time
-	flaps      flaps
+	flaps      *Flaps
 	// wereCutOff are the nodes whose ends fell silent, and that have not been steady since.
 	wereCutOff map[ident.NodeName]bool
 	// invites are the unanswered ones. Many phones give one up if a move cuts its flow, so such a move waits for a lull.
@@ -47,10 +47,10 @@ type departure struct {
 }
 
 // NewMover returns the Mover of the given addresses. Where there are no sockets, connections is nil.
-func NewMover(addresses *Addresses, connections Connections) *Mover {
+func NewMover(addresses *Addresses, connections Connections, flaps *Flaps) *Mover {
 	return &Mover{
 		Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]openInvite{},
-		wereCutOff: map[ident.NodeName]bool{}, lateOffers: map[callAt]lateOffer{}, flaps: flaps{},
+		wereCutOff: map[ident.NodeName]bool{}, lateOffers: map[callAt]lateOffer{}, flaps: flaps,
 	}
 }
 

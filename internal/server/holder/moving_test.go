@@ -41,7 +41,7 @@ func newMover() *mover {
 		Addresses: map[netip.Addr]cluster.Address{m.ip: {IP: m.ip, Holder: leaver, Epoch: 1}},
 	}
 	env := parttest.Env(m.loop, view, leaver, m)
-	m.Mover = NewMover(NewAddresses(AddressesConfig{Env: env, Service: m, AbsentUntil: env.Now}), m)
+	m.Mover = NewMover(NewAddresses(AddressesConfig{Env: env, Service: m, AbsentUntil: env.Now}), m, new(Flaps))
 	m.orders = NewOrders(OrdersConfig{
 		Env: env, Addresses: m.addresses, Mover: m.Mover, SendSIP: func(packet sip.Packet) { m.sent = append(m.sent, packet.Flow.Transport) },
 	})

@@ -112,3 +112,8 @@ func TestAnAnswerThatReachesADuplicateOfItsCallIsPassedOn(t *testing.T) {
 		}
 	})
 }
+
+// The holder has lately doubted its way to the ends, so the BYE may be a third copy, sent as the audio stopped. No other comes.
+func TestAnEndThatMutesAndThenEndsOurReinviteIsBilledPastItsMute(t *testing.T) {
+	replaySeeds(t, DrawDrains, map[string][]uint64{"its 487 showed that it had stayed": {9271002099}})
+}

@@ -185,3 +185,8 @@ Both are traced, as is loan 47000132, and each is now a story in internal/sim/ga
 | 8140015328, a doubt that the judge found needless | A BYE's save waited behind another write, which was 0.5 s late in each direction. The owner then crashed with the BYE and both anchors. An end that had hung up a second later would have left the same evidence, so the doubt is right. | The judge was wrong: it allowed for one slow hop. It now allows for each that began within 0.6 s of the hang-up. |
 
 I first took the last for an election. It was none, but the story for that guess showed that the judge also overlooked an election that was already under way at a hang-up. In its 55 timings the bill is within a second.
+
+### The seeds from 9270000000
+
+Drain 9271002099 was 1.6 s short, **without a doubt**. A carrier muted, and hung up 1.6 s later, which is when the third copy of a BYE from the mute would have come. Its holder had lately doubted its way to the ends, so that was possible. The network lost the second copy, and a link delayed the third.
+That is nearly one of the manual's known errors, but there was evidence: the carrier had answered our probing re-INVITE with 100, and then with 487 as it hung up. That now shows that an end which is in touch was there when it was asked. An end that gives 487 in place of 481 after its BYE could be billed too long by it, but only if that BYE's first copies were lost.

@@ -89,6 +89,8 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 			s.Life.Informed(res.CSeq().SeqNo)
 		} else if fresh && showsEnd(res) {
 			s.Life.Responded(res.CSeq().SeqNo)
+		} else if res.StatusCode == sipgo.StatusRequestTerminated && method == sipgo.INVITE {
+			s.Life.Terminated(res.CSeq().SeqNo)
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {
 			s.Life.Acknowledged(s.Arrived)

@@ -56,6 +56,7 @@ type question struct {
 	by       Method // Of a light one.
 	answered bool
 	closed   bool // It is a first INVITE that has had its 200.
+	trying   bool // It has had a 100 Trying.
 	replied  bool // It has had a response of any kind.
 }
 
@@ -108,6 +109,14 @@ func (w *Watch) responded(seq uint32, showed func(asked time.Time)) {
 			q.answered = true
 			showed(q.at)
 		}
+	}
+}
+
+// Terminated takes a 487 to a re-INVITE that was proceeding. The end hung up while it had that, since one that comes later
+// gets 481 (RFC 5407 §3.2.2). After a fault the request may have been made again, and its time then shows nothing.
+func (w *Watch) Terminated(seq uint32) {
+	if q := w.probes.last; q.seq == seq && q.trying && !q.light && w.Answered() && w.Touch() == InTouch {
+		w.prove(txn.Earliest(q.at, w.GoneBy))
 	}
 }
 
@@ -234,7 +243,7 @@ func (w *Watch) Insist() (reinvite bool) {
 }
 
 // Trying takes a 100 Trying. It may be a proxy's and so proves nothing, but the way to the end is open.
-func (w *Watch) Trying() { w.probes.overdueAt = time.Time{} }
+func (w *Watch) Trying() { w.probes.overdueAt, w.probes.last.trying = time.Time{}, true }
 
 // Replied takes any response, and whether it says that the end is gone.
 func (w *Watch) Replied(seq uint32, gone bool) {

@@ -20,6 +20,7 @@ func (b bridge) Status() leg.Status {
 	c := b.s.call
 	status := leg.Status{Admitted: c.Admitted, Answered: c.answered(), Ended: c.Ended, Recorded: c.Recorded, Emergency: c.exemptFromClearing()}
 	status.TakesMessage = c.Script != nil && c.Script.Records()
+	status.Announcing = c.Recorders.announcing(b.s)
 	if c.Hunt != nil && !c.offering() {
 		if status.Progress = c.Hunt.Progress; c.answered() && !c.hearsEarlyMedia() || c.Hunt.rang || status.Progress == sipgo.StatusRinging {
 			status.RingsFor = c.Hunt.For

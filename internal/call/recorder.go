@@ -61,12 +61,13 @@ func (r *recorder) settle(s *step, now talkers, index int) {
 		id := sounds.ID{Call: s.Record.ID, Take: uint32((s.Now.UnixMilli()*maxLegs + int64(index)) % sounds.Takes)}
 		r.Draft = &recording.Draft{Heading: recording.Heading{Tenant: notes.TenantOf(s.Directory, r.Tenant), ID: id, At: media.InstantOf(s.Now), From: seen.From, To: seen.To}}
 	}
+	wasPaused := r.Draft.Reason() == recording.Paused
 	changed := r.Draft.Mark(s.Now, reason)
 	if (begins || changed) && reason == recording.None {
 		s.date(s.Departure(), r.Draft.Postpone)
 	}
 	if reason == recording.None || reason == recording.Codec {
-		if changed && r.Untold != (talkers{}) { // A hold has kept it from them.
+		if changed && !wasPaused && r.Untold != (talkers{}) { // A hold has kept it from them, which a pause does not.
 			r.announce(s)
 		}
 		changed = r.seat(s, now) || changed

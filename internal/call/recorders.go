@@ -266,6 +266,17 @@ func (rs *recorders) track(l *leg.Leg, spec *media.Spec) {
 	}
 }
 
+func (rs *recorders) announcing(s *step) bool {
+	for _, r := range *rs {
+		for _, id := range r.Untold {
+			if l := s.leg(id); l != nil && !l.Session.Holding {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (rs *recorders) announce(l *leg.Leg, spec *media.Spec) {
 	for _, r := range *rs {
 		if slices.Contains(r.Untold[:], l.ID) && spec.Prompt.Number == 0 && !l.Session.Holding {

@@ -227,3 +227,21 @@ func TestARecordingBeginsThoughTheStoreIsSlow(t *testing.T) {
 		expect(w, "the tracks", w.tracksRunning(), 1)
 	})
 }
+
+// The parties do not hear each other during an announcement, and a pause does not keep it from them.
+func TestAResumeDoesNotBeginTheAnnouncementAgain(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			f.Tenants[0].AnnounceRecording, f.Tenants[0].Phones[0].Record = true, directory.RecordAlways
+		})
+		carrier := w.carrier("first")
+		w.phone("100").Dial(outside)
+		customer := w.rings(carrier)
+		customer.Answer()
+		w.told(customer, "call_is_recorded")
+		w.give(order.Order{Key: "1", Action: order.PauseRecording})
+		w.give(order.Order{Key: "2", Action: order.ResumeRecording})
+		w.pass(10 * time.Second)
+		expect(w, "the announcements", len(w.said(customer)), 1)
+	})
+}

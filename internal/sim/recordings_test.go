@@ -10,4 +10,5 @@ func TestEveryStepOfARecordedCall(t *testing.T) {
 
 func TestRecordedSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawRecorded, map[string][]uint64{"an anchor that the heir did not know of recorded in a pause": {61010796}})
+	replaySeeds(t, DrawRecorded, map[string][]uint64{"a resume began the announcement again": {9272000137, 9272000369, 9272000809, 9272000829, 9272001019}})
 }

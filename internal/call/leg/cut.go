@@ -93,12 +93,13 @@ func (s Side) missedAt(ip netip.Addr) bool {
 
 // refuge returns the address to which a carrier's anchor should move, if there is one. The end must be within reach to be told.
 // Silence alone moves no caller in a message, since a stalled link's backlog would come where nothing records it.
+// It waits for an announcement too, which each move would begin again.
 func (a *Audio) refuge(s Side) netip.Addr {
 	switch at := a.Anchor.Addr(); {
 	case s.missedAt(s.Path.Flow.Local.Addr()):
 	case s.missedAt(at):
 		return s.View.AnchorAwayFrom(s.Trunk, at)
-	case a.trials.silenced && a.Trial == NoTrial && a.trials.made < maxTrials && s.mayBeTried() && !s.Call.Status().TakesMessage:
+	case a.trials.silenced && a.Trial == NoTrial && a.trials.made < maxTrials && s.mayBeTried() && !s.Call.Status().TakesMessage && !s.Call.Status().Announcing:
 		return s.View.AnchorAwayFrom(s.Trunk, at, a.trials.deaf...)
 	}
 	return netip.Addr{}

@@ -61,6 +61,8 @@ type Status struct {
 	Emergency                 bool
 	// TakesMessage says that the caller's anchor records a message or a greeting.
 	TakesMessage bool
+	// Announcing says that a party is hearing that it is recorded.
+	Announcing bool
 	// Progress is the status, 180 or 183, that a waiting caller should have; 0 for none.
 	Progress int
 	// RingsFor is the leg for which somebody is being rung; 0 for none.

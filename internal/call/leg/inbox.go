@@ -85,12 +85,13 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Life.Trying()
 	} else if !dialogFailed(res.StatusCode) {
 		s.Path.Found()
-		if fresh && method == sipgo.INFO && res.IsSuccess() {
-			s.Life.Informed(res.CSeq().SeqNo)
-		} else if fresh && showsEnd(res) {
-			s.Life.Responded(res.CSeq().SeqNo)
-		} else if res.StatusCode == sipgo.StatusRequestTerminated && method == sipgo.INVITE {
-			s.Life.Terminated(res.CSeq().SeqNo)
+		switch seq := res.CSeq().SeqNo; {
+		case fresh && method == sipgo.INFO && res.IsSuccess():
+			s.Life.Informed(seq)
+		case fresh && showsEnd(res):
+			s.Life.Responded(seq)
+		case method == sipgo.INVITE && res.StatusCode == sipgo.StatusRequestTerminated:
+			s.Life.Terminated(seq)
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {
 			s.Life.Acknowledged(s.Arrived)

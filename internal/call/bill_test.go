@@ -88,6 +88,27 @@ func TestByeToASilentCarrierThatIgnoresProbesWaitsOnlyBriefly(t *testing.T) {
 	})
 }
 
+// Its 200 to our BYE would be its only sign, and is lost with the owner.
+func TestQuietEndThatIgnoresOptionsIsBilledInFullWhenItsOwnerIsLostAsItIsCleared(t *testing.T) {
+	for _, quiet := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond, 4 * time.Second, 7 * time.Second} {
+		for step := 1; step < 8; step++ {
+			scripted(t, func(w *world) {
+				carrier := w.carrier("first")
+				w.lose(" OPTIONS\r\n")
+				a, _ := w.connect(w.phone("100"), outside, carrier)
+				w.wait(3 * time.Second)
+				carrier.silent = true
+				w.wait(quiet)
+				went := w.now
+				w.fault, w.faultAt = crashUnsaved, w.steps+step
+				a.HangUp()
+				w.wait(40 * time.Second)
+				near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+			})
+		}
+	}
+}
+
 // lose has the network drop the ends' messages that contain the text.
 func (w *world) lose(text string) {
 	w.garble = func(data []byte) []byte {

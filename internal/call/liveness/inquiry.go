@@ -51,6 +51,8 @@ type inquiry struct {
 	tested [methods]bool
 	// reinvited says that the end has been asked by re-INVITE.
 	reinvited bool
+	// ignoresOptions says that the end has been probed before, and that no echo has come of it.
+	ignoresOptions bool
 	// spoke says that the end, or a proxy for it, has said anything since it left.
 	spoke bool
 	// parting is the last that it said of its dialog.
@@ -105,6 +107,9 @@ func (q *inquiry) part(how parting, next stage) {
 // Leave opens the bill of an answered end that is being taken out of its call.
 func (w *Watch) Leave(now time.Time) {
 	w.GoneBy, w.inquiry = now, &inquiry{due: now.Add(billPatience)}
+	if last := &w.probes.last; w.Touch() == InTouch && w.stack[ByOptions] == (echoes{}) {
+		w.inquiry.ignoresOptions = w.pauses() || last.light && !last.closed && !last.replied && last.by == ByOptions && txn.Due(last.at, now.Add(-tryingTime))
+	}
 	if w.stoppedBefore(now) && !w.probes.overdueAt.IsZero() {
 		w.bye.stalledAt = w.probes.overdueAt.Add(-probePatience)
 	}
@@ -344,7 +349,9 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 		next.By, next.TestStack = w.wantsTest(now)
 	}
 	if !next.TestStack {
-		next.By, _ = w.stack.trusted()
+		if next.By, _ = w.stack.trusted(); q.ignoresOptions && w.Touch() == InTouch {
+			next.By = ByInfo
+		}
 	}
 	if txn.Due(q.due, now) || !wantsAnchor && !next.TestStack && !drawing && !awaitsBye && q.stage == gone {
 		w.conclude(now, ways)

@@ -172,6 +172,8 @@ type Learnt struct {
 	// Received holds the rollover counter of the end's SRTP. Stored calls may still have a field 5.
 	Received Position `cbor:"4,keyasint,omitzero"`
 	Claim    Claim    `cbor:"6,keyasint,omitzero"`
+	// Pauses says that the end is a carrier that suppresses silence, so that no heir takes its next pause for a cut.
+	Pauses bool `cbor:"230,keyasint,omitempty" level:"4"`
 }
 
 // Claim says how firmly a phone's source holds the latch. The zero Claim is that of one that has settled.

@@ -213,7 +213,7 @@ func (a *anchor) isUrgent() bool {
 }
 
 func (a *anchor) inherit(learnt media.Learnt, now time.Duration) {
-	a.learnt = learnt
+	a.learnt, a.awaited.pauses = learnt, learnt.Pauses
 	a.latch.Inherit(learnt, now)
 	if a.srtp != nil {
 		a.srtp.in.Inherit(learnt.Received)
@@ -223,6 +223,7 @@ func (a *anchor) inherit(learnt media.Learnt, now time.Duration) {
 // learn brings Learnt up to date, and notes a change as news.
 func (a *anchor) learn(now time.Duration) {
 	learnt := a.latch.Learnt(now)
+	learnt.Pauses = a.awaited.pauses
 	if learnt.Received = a.learnt.Received; a.srtp != nil {
 		learnt.Received = a.srtp.in.Position()
 	}

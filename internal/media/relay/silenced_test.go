@@ -70,3 +70,21 @@ func TestACarriersHostIsSilencedOnlyIfItsAudioBreaksOffAsInACut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHeirKnowsThatACarrierPauses(t *testing.T) {
+	at, remote := netip.MustParseAddrPort("192.0.2.1:20000"), netip.MustParseAddrPort("198.51.100.1:4000")
+	spec := media.Spec{Anchor: at, Remote: remote, Carrier: true, Awaited: true, Learnt: media.Learnt{Source: remote}}
+	last, heir := &anchor{at: at}, &anchor{at: at}
+	check(t, last.install(&spec, time.Hour, 0, nil))
+	last.notePacket(packet.NewRTP(nil, comfortNoise, false, 0, 0, 0), time.Hour)
+	report, _ := last.takeReport(time.Hour+time.Minute, time.Time{}, false)
+	spec.Learnt = report.Learnt
+	check(t, heir.install(&spec, 2*time.Hour, 0, nil))
+	var r Relay
+	r.anchors.Set(at, heir)
+	for silence, cut := range map[time.Duration]bool{longPause - time.Second: false, longPause: true} {
+		if r.findSilenced(2*time.Hour + silence); heir.awaited.silenced > 0 != cut {
+			t.Errorf("after %v it counts as silenced for %v", silence, heir.awaited.silenced)
+		}
+	}
+}

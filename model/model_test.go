@@ -104,7 +104,7 @@ func TestEveryRuleOfLendingIsNeeded(t *testing.T) {
 func TestNoLastHolderRelaysAfterAHoldIsConfirmed(t *testing.T) { wantSafe(t, search(t, "moves.pml")) }
 
 func TestEveryRuleOfAMoveIsNeeded(t *testing.T) {
-	for _, rule := range []string{"WAITING", "AFFIRMATION", "DIGEST"} {
+	for _, rule := range []string{"WAITING", "AFFIRMATION", "DIGEST", "FORGETTING"} {
 		t.Run(rule, func(t *testing.T) {
 			if output := search(t, "moves.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
 				t.Fatal(output)

@@ -2,7 +2,8 @@
  * A planned move of an address between far servers (internal/media/relay: permits.go, handover.go and slow_write.go).
  * There is one anchor, its last holder and its heir. The call is answered, and later held.
  *
- * The claim: once the heir has confirmed the hold, the last holder relays nothing without offering it to the heir.
+ * The claim: once the heir has confirmed the hold, the last holder relays nothing without offering it to the heir. And an heir
+ * that has its own order hands a packet back, for an end that it has not found, only if the last holder's order is the same.
  *
  * Any message may be held up for any time, or lost. The two clocks tick together, and are never compared.
  *
@@ -17,7 +18,7 @@ mtype = { none, talking, held };
 byte now;
 mtype last = none, heir = none; /* the orders that each has */
 bool holds;                     /* the heir has the address */
-byte unmovedAt, until, heldAt;
+byte unmovedAt, until, heldAt, givenUntil;
 bool confirmed;
 
 /* A request is for the anchor under an order, or for the whole address under none. Its answer repeats it. */
@@ -32,7 +33,12 @@ end:
 	:: d_step { now < END -> now++ }
 	:: d_step { !holds -> holds = true }
 	:: d_step { holds && heir == none -> heir = talking }
-	:: d_step { holds && heir != held -> heir = held; heldAt = now }
+	:: d_step {
+		holds && heir != held -> heir = held; heldAt = now;
+#ifndef WITHOUT_FORGETTING
+		givenUntil = 0
+#endif
+	}
 	:: d_step {
 #ifdef WITHOUT_WAITING
 		heir == held -> confirmed = true
@@ -58,7 +64,8 @@ end:
 #else
 		:: !holds || request.order != none && (heir == none || heir == request.order) ->
 #endif
-			permit.sent = true; permit.order = request.order; permit.at = request.at
+			permit.sent = true; permit.order = request.order; permit.at = request.at;
+			givenUntil = (heir == none -> givenUntil : now + PERMIT)
 		:: else
 		fi
 	}
@@ -70,5 +77,6 @@ end:
 		fi
 	}
 	:: d_step { last == talking && now < until -> assert(!confirmed) }
+	:: d_step { now < givenUntil -> assert(heir == last) }
 	od
 }

@@ -93,6 +93,11 @@ func (e *Evidence) end() Moment {
 	if stop := e.witnessedStop(); !stop.IsZero() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(txn.Earliest(stop, e.audio.latest.last)) && e.mayHaveHungUp(stop) {
 		lower(&m.Latest, txn.Latest(stop.Add(lastPacketError), m.At))
 	}
+	// Unlike a fault, a planned move has an exact date. So an end between that and a BYE which it held up can be right to Precision for both.
+	if a, between := e.bye.first(), m.Latest.Add(closeEnough-Precision); a != nil && a.Stream && !e.handedAt.IsZero() && a.After.From.Equal(e.handedAt) &&
+		e.Touch() == InTouch && m.Latest.Sub(m.At) > Precision && between.Sub(m.Earliest) <= presumedFreely {
+		m.At = between
+	}
 	lower(&m.Earliest, m.At)
 	return m
 }

@@ -78,6 +78,7 @@ type Evidence struct {
 	signal   lapses // Of its service address.
 	audio    audio
 	bye      bye
+	handedAt time.Time // When the last planned move of its connection began.
 }
 
 // finding is a set of things that, once found, stay true.

@@ -39,3 +39,22 @@ func TestTheTwoHoldersOfAPlannedMoveWitnessAStopTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentEndsByeThatAPlannedMoveHeldUpBrieflyLeavesNoDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		bye            float64
+		planned, exact bool
+	}{"brief": {11.3, true, true}, "long": {12.5, true, false}, "a fault, whose date is a guess": {11.3, false, false}} {
+		s := &story{Watch: new(NewWatch(start))}
+		s.CalleeAnswered(start)
+		move := Outage{at(10), at(10.5)}
+		if c.planned {
+			s.MoveConnection(move.From)
+		}
+		s.byeOnConnection(c.bye, move)
+		until := s.billedUntil()
+		if doubt := s.Bill().Doubt(); doubt == 0 != c.exact || c.exact && (until.Sub(move.From) > presumedFreely || at(c.bye).Sub(until) > Precision) {
+			t.Errorf("%s: it is billed %v with a doubt of %v", name, s.Bill().Length(), doubt)
+		}
+	}
+}

@@ -113,7 +113,7 @@ func (w *Watch) LoseOwner(o Outage) {
 // MoveConnection notes that the end's address has been handed on, which its connection may not have outlived.
 // Of the moves since its last message, the first may have been the fatal one.
 func (w *Watch) MoveConnection(at time.Time) {
-	if !w.movedUnheard() {
+	if raise(&w.handedAt, at); !w.movedUnheard() {
 		w.movedAt = at
 	}
 }

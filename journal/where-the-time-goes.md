@@ -80,3 +80,8 @@ The two fixes were not run apart. No member has fallen that far behind since, so
 | A call with no end at another server was filed under the first suitable address after a random place in the list. Where each site has a range of addresses, one address follows half of the places. | One survivor took 5,075 calls, and the median one 470 | The choice is even among the suitable addresses. |
 
 Neither shows in a small cluster, and the second not in the lab's own network, which deals addresses to the sites in turn.
+
+## A hundred servers
+
+The question, written before the machines were started: does `growth` pass with 100 servers now, and does a rack's loss take under 1 s, where it [took 2.8](separate-machines.md#with-the-ledger)?
+It needs 100 servers of 3 cores, 5 members of 6, and 30 machines of 4 for the endpoints.

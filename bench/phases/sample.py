@@ -3,10 +3,11 @@
 
 Usage: sample.py [PID URL TOKEN_FILE]
 
-With a node's process id and the URL of its /metrics, it adds that node's own time, and its metrics each second.
+With a node's process id and the URL of its /metrics, it adds that node's own time, and its metrics every 5 s.
 """
 
 import json
+import random
 import ssl
 import sys
 import threading
@@ -50,7 +51,7 @@ def scrape(pid: str, url: str, token: str) -> None:
             emit(metrics={name.removeprefix("stayline_"): float(value) for name, value in pairs if value != "0"})
         except OSError as error:
             print(error, file=sys.stderr)
-        time.sleep(1 - time.time() % 1)
+        time.sleep(random.uniform(4, 6))  # A scrape costs the store a few reads, so not all at once.
 
 
 family: list[str] = []  # The node's warden and grantor.

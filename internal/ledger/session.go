@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -245,6 +246,25 @@ func Lone[A any](command Command[A]) []byte { return withHeader(header{}, append
 // Get asks a query outside any session, and waits for its answer.
 func Get[A any](ctx context.Context, log replica.Log, query Query[A]) (A, error) {
 	return await[A](ctx, log.Read, appendRequest(nil, query))
+}
+
+// GetAll is Get for several queries in one read. The answers are in their order.
+func GetAll[A any](ctx context.Context, log replica.Log, queries []Query[A]) (answers []A, err error) {
+	var requests []byte
+	for _, query := range queries {
+		requests = appendRequest(requests, query)
+	}
+	answered := make(chan struct{})
+	receive := decoding(func(answer A, failure error) { answers, err = append(answers, answer), cmp.Or(err, failure) })
+	log.Read(ctx, requests, false, func(result []byte, failure error) {
+		all, failure := answersOf(result, failure)
+		for range queries {
+			receive(all, failure)
+		}
+		close(answered)
+	})
+	<-answered
+	return answers, err
 }
 
 func await[A any](ctx context.Context, send func(context.Context, []byte, bool, func([]byte, error)), request []byte) (answer A, err error) {

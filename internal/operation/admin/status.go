@@ -105,9 +105,10 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 		status.Majority, status.Position = err == nil, held.at
 	})
 	asking.Go(func() { leader = s.Leader(ctx) })
-	refused, beats := make([]bool, len(status.Nodes)), make([]bool, len(status.Nodes))
-	for i, node := range status.Nodes {
-		asking.Go(func() { beats[i] = node.Incarnation != 0 && s.peers.beats(ctx, node.Incarnation) })
+	var beats map[ident.Incarnation]bool
+	asking.Go(func() { beats = s.peers.beating(ctx, view) })
+	refused := make([]bool, len(status.Nodes))
+	for i := range status.Nodes {
 		asking.Go(func() { refused[i] = errors.Is(s.ask(ctx, &status.Nodes[i]), syscall.ECONNREFUSED) })
 	}
 	asking.Wait()
@@ -115,7 +116,7 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 	working := map[ident.Incarnation]bool{}
 	for i := range status.Nodes {
 		node := &status.Nodes[i]
-		node.Alive = node.Self != nil || status.Majority && beats[i] && !refused[i]
+		node.Alive = node.Self != nil || status.Majority && beats[node.Incarnation] && !refused[i]
 		node.StoreLeader = node.Name == leader && status.Majority
 		node.Calls = held.calls[node.Name]
 		if node.State = stateOf(*node); works(*node) {

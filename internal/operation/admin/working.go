@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,10 +19,22 @@ import (
 // beatPatience is three of a server's heartbeats.
 const beatPatience = 3 * time.Second
 
-// beats reports whether a server has stored a heartbeat lately, which it does only while it has its lease.
-func (s *peers) beats(ctx context.Context, inc ident.Incarnation) bool {
-	share, err := ledger.Get(ctx, s.Ledger, &ledger.ListShare{Of: inc})
-	return err == nil && clock.Now().Sub(share.LastAlive) < beatPatience
+// beating returns the servers that have stored a heartbeat lately, which one does only while it has its lease. It takes
+// one read, since every node is scraped: one for each server would grow with the square of the cluster.
+func (s *peers) beating(ctx context.Context, view *cluster.View) map[ident.Incarnation]bool {
+	servers, beats := slices.Collect(maps.Keys(view.Servers)), map[ident.Incarnation]bool{}
+	if len(servers) == 0 {
+		return beats
+	}
+	queries := make([]ledger.Query[ledger.Share], len(servers))
+	for i, inc := range servers {
+		queries[i] = &ledger.ListShare{Of: inc}
+	}
+	shares, err := ledger.GetAll(ctx, s.Ledger, queries)
+	for i, inc := range servers {
+		beats[inc] = err == nil && clock.Now().Sub(shares[i].LastAlive) < beatPatience
+	}
+	return beats
 }
 
 // working returns the servers that show that they work, by a heartbeat or by their own word.
@@ -29,10 +43,10 @@ func (s *peers) working(ctx context.Context, view *cluster.View) map[ident.Incar
 		mu     sync.Mutex
 		asking sync.WaitGroup
 	)
-	found := map[ident.Incarnation]bool{}
+	found, beats := map[ident.Incarnation]bool{}, s.beating(ctx, view)
 	for inc, server := range view.Servers {
 		asking.Go(func() {
-			if !server.Fenced && (s.beats(ctx, inc) || s.saysItServes(ctx, server)) {
+			if !server.Fenced && (beats[inc] || s.saysItServes(ctx, server)) {
 				mu.Lock()
 				defer mu.Unlock()
 				found[inc] = true

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"context"
 	"net"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 // loseEveryServer leaves s3 answering without a lease. The others die silently, and nobody fences them.
@@ -54,6 +57,31 @@ func TestAServerWorksOnlyByItsWordOrItsHeartbeat(t *testing.T) {
 	expect("down", "down", true)
 	must(ledgertest.Submit(h.sessions[h.nodes[1].Incarnation], &ledger.Alive{At: time.Now().Add(time.Minute)}))
 	expect("serving", "unknown", false)
+}
+
+type countedReads struct {
+	replica.Log
+	reads atomic.Int32
+}
+
+func (l *countedReads) Read(ctx context.Context, query []byte, urgent bool, done func([]byte, error)) {
+	l.reads.Add(1)
+	l.Log.Read(ctx, query, urgent, done)
+}
+
+func TestAllServersHeartbeatsTakeOneRead(t *testing.T) {
+	book, view := ledgertest.New(), &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}}
+	for inc := ident.Incarnation(1); inc <= 100; inc++ {
+		view.Servers[inc] = cluster.Server{Incarnation: inc}
+		must(ledgertest.Submit(book.Session(t.Context(), inc), &ledger.Alive{At: time.Now().Add(time.Hour * time.Duration(int(inc%2)*2-1))}))
+	}
+	log := &countedReads{Log: book}
+	beats := (&peers{Ledger: log}).beating(t.Context(), view)
+	for inc := range view.Servers {
+		if beats[inc] != (inc%2 == 1) || log.reads.Load() != 1 {
+			t.Fatalf("after %d reads it is %t that server %d beats", log.reads.Load(), beats[inc], inc)
+		}
+	}
 }
 
 func TestATrunkWorksOnlyWhileItsCarrierIsKnownToAnswer(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 )
@@ -105,13 +106,19 @@ func (r *Reach) mayHaveBack(name string) bool {
 // seconds reports whether this server is one of the few that could serve an address's trunks and follow its holder in a ring.
 func (r *Reach) seconds(address cluster.Address) bool {
 	moves := r.View.CanMove(address)
-	able := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
-		return s.Incarnation == address.Holder || !s.Sound() || moves && !s.CanServe(address)
-	})
-	slices.SortFunc(able, func(a, b cluster.Server) int {
-		return cmp.Compare(a.Incarnation-address.Holder, b.Incarnation-address.Holder)
-	})
-	return slices.ContainsFunc(able[:min(len(able), seconders)], func(s cluster.Server) bool { return s.Incarnation == r.Self })
+	able := func(inc ident.Incarnation) bool {
+		s, listed := r.View.Servers[inc]
+		return listed && inc != address.Holder && s.Sound() && (!moves || s.CanServe(address))
+	}
+	ahead := 0
+	for inc := range r.View.Servers {
+		if inc-address.Holder < r.Self-address.Holder && able(inc) {
+			if ahead++; ahead == seconders {
+				return false
+			}
+		}
+	}
+	return able(r.Self)
 }
 
 // answeredOpinion takes the response if it is to such a probe. A 503 counts as none, as it does for the owner.

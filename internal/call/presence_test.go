@@ -301,6 +301,18 @@ func TestALateSignOpensNoAnchorBeforeItsGrantIsSaved(t *testing.T) {
 	}
 }
 
+func TestALastHoldersPartingReportUndoesNothingThatItsHeirHasLearnt(t *testing.T) {
+	w := newWorld(t, none, -1)
+	a, _ := w.connect(w.phone("100"), outside, w.carrier("first"))
+	w.wait(time.Second)
+	before, _ := w.anchorOf(a)
+	h := w.calls()[0]
+	h.machine.Step(w.env(), call.Reported{Report: media.Report{
+		Anchor: before.Anchor, At: w.now, Heard: true, Parting: true, Learnt: media.Learnt{SSRC: 7}, Sent: media.Sent{Key: 1, Sender: 1, Own: 1},
+	}})
+	expect(w, "that an anchor has it", slices.ContainsFunc(h.machine.Anchors(), func(spec media.Spec) bool { return spec.Learnt.SSRC == 7 }), false)
+}
+
 func TestCallerWhoseSignStillWaitsGoesOnHearing(t *testing.T) {
 	w := newWorld(t, none, -1)
 	desk := w.phone("100")

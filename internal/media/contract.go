@@ -245,6 +245,8 @@ type Report struct {
 	Silenced time.Duration `cbor:"231,keyasint,omitempty" level:"4"`
 	// Unreceived says that an Awaited end's RTCP shows none of the audio that it has lately been sent.
 	Unreceived bool `cbor:"232,keyasint,omitempty" level:"4"`
+	// Parting says that the address has left, so that only what the report says of the end's packets still holds.
+	Parting bool `cbor:"239,keyasint,omitempty" level:"4"`
 	// Trunk is the Spec's, for the anchor's own server.
 	Trunk string `cbor:"-"`
 

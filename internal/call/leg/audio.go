@@ -88,6 +88,11 @@ func (a *Audio) moveTo(anchor netip.AddrPort) {
 
 // Report takes a report of the anchor.
 func (a *Audio) Report(s Side, r media.Report) {
+	if r.Parting {
+		a.Quality.add(&r)
+		s.Life.Report(r)
+		return
+	}
 	if r.Learnt != a.Learnt {
 		a.Learnt = r.Learnt
 		s.Note(Learnt)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
@@ -287,6 +288,7 @@ func TestALastHolderReportsItsEndsLastPacketButNoStopAfterItsRelease(t *testing.
 	t.Parallel()
 	f := newFarSites(t)
 	old := f.old[0]
+	f.change(func(v *cluster.View) { v.Level = level.Four })
 	f.talk(packetTime)
 	old.reported(t, f.a.spec.Anchor, func(r media.Report) bool { return r.Heard })
 	old.Release(old.ip, f.heirs[0].config.Incarnation)
@@ -297,6 +299,6 @@ func TestALastHolderReportsItsEndsLastPacketButNoStopAfterItsRelease(t *testing.
 		if r.Heard && !r.Flowing() {
 			t.Errorf("it reports a stop: %+v", r)
 		}
-		return r.Began >= media.StoppedAfter && r.Quiet == 0
+		return r.Began >= media.StoppedAfter && r.Quiet == 0 && r.Parting
 	})
 }

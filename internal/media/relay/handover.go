@@ -71,6 +71,7 @@ func (r *Relay) Amend(spec media.Spec) {
 func backdate(r *media.Report, sinceRelease time.Duration) bool {
 	by := min(r.Quiet, sinceRelease)
 	r.At, r.Quiet, r.Began, r.Silenced = r.At.Add(-by), r.Quiet-by, r.Began-by, 0
+	r.Parting = true
 	return r.Heard && !r.Pressing()
 }
 

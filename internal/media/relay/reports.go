@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/level"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
@@ -38,11 +39,12 @@ func (r *Relay) report(a *anchor) {
 	if !due || r.config.OnReport == nil {
 		return
 	}
-	p := r.routes.Load().place(a.at.Addr())
+	routes := r.routes.Load()
+	p := routes.place(a.at.Addr())
 	if report.Sent.Sender != 0 && p != nil && p.held && p.confirmed {
 		report.Sent.Heir = media.Seat{Anchor: a.at, Tenure: p.epoch + 1}
 	}
-	if p == nil || p.released == 0 || report.Flowing() || backdate(&report, now-p.since) {
+	if p == nil || p.released == 0 || report.Flowing() || routes.view.Level >= level.Four && backdate(&report, now-p.since) {
 		r.config.OnReport(report)
 	}
 }

@@ -62,7 +62,72 @@ A stepped test shows it, but no stale packet of a full run was traced.
 - **A rest between a server's addresses** (`experiments/unfinished/rest-between-moves.patch`). With 12,000 phones on a starved machine, connections stood still for 680 ms at the first address and 1,900 at the last, since heirs adopt several at once.
   With a rest of twice the time of leaving, the median was 860 ms against 980, the worst was the same, and the last address left 2 s later. That would overrun a drain of 6 s, so it is not in. A calm machine at full size should decide.
 
+## Why the median call had a gap of 190 ms
+
+`sites-quarter` then had a median gap of 192 ms in its drain, where the roofline is one crossing and a packet, about 55. A call's figure is its worst gap in 30 s, so one stall of each server sets the median.
+
+We cut the scenario down to 6 or 11 cores, with its mix and its network, and set each gap beside a profile of the machine and a trace of the servers' runtimes.
+
+| Copy, before any change | Cores busy before the drain | Median; worst gap |
+|---|---|---|
+| 4 servers, 1,400 calls, 11 cores | 61% | 20; 107 |
+| 2 servers, 1,300 calls, 6 cores | 63% | 54; 112 |
+| 4 servers, 1,400 calls, 6 cores | about 85% | 106; 187, and 131; 1,642 |
+| 4 servers, 2,600 calls, 11 cores that also compiled | 94% | 208; 4,096 |
+
+**So the move itself was at its roofline, and the gaps came from a busy machine.** A server that gives away four addresses in 1.3 s costs 1.3 cores meanwhile, spread over adoption, the calls' loop and a dozen smaller things.
+The raised audio threads got a core within 5 ms at the 99th percentile, but ordinary threads waited 24 ms, and 68 at the 99.9th. The audio waited for those wherever the runtime makes it: the collector's stops took up to 123 ms, and its workers held a relay's goroutine for 289.
+
+| Change | What it gained by itself |
+|---|---|
+| The lab's audio has raised threads of its own, and the lines between sites have no ordinary one. | At 85% busy the lab ran 98 ms late, twice, where it had run 188 to 912. It does not help the servers: see below. The lines were not measured apart. |
+| A server raises all its threads while it collects. | Against the row above, the worst gap beside busy loops fell from 338, 372 and 681 to 216, 214 and 197. |
+| A goroutine that has moved raises its new thread before it asks for that thread's time, which is where it was being preempted. | One stall of 89 ms in a trace. Not measured apart. |
+
+For those figures 2 servers with 900 calls shared 6 cores with eight ordinary busy loops, and the builds ran alternately.
+
+| Build | Worst gap in the drain | Packets lost in gaps | The lab ran late by |
+|---|---|---|---|
+| Neither change | 138, 145 | 224, 76 | 85, 38 |
+| The lab raised | 338, 372, 681 | 8,950, 140, 15,607 | 15, 12, 88 |
+| The collector too | 216, 214, 197 | 2,573, 166, 559 | 16, 62, 27 |
+
+**So in this test the two together are no better than neither.** A raised lab takes its time from the servers' ordinary threads, and the collector's change wins most of that back. We kept both, because a late lab voids every run on a full machine, and is credited for its own lateness.
+
+At full size, with these and the first three fixes below, the drain had a median of 54, a p99 of 98 and a worst gap of 196. The build just before them had 116, 366 and 861. Each is one run.
+A later build had 187, 659 and 843 while the host withheld 3.5% of the time. It also had the regression that is described below.
+
+### The bugs among the stalls
+
+Each has a test that fails without its fix.
+
+| Seen | Cause | Change | What it gained by itself |
+|---|---|---|---|
+| One-way silences of 1 to 4 s, always about 1.5 s after an answer | A caller that gives no sign is muted at the third copy of its 200. Its ACK was waiting behind slow saves, and so was the unmuting. | It is not muted while events from that time wait. A sign opens its anchor before the save. | They were the worst gaps of three overloaded runs. We take the 3,185 ms at full size for one, though that was not traced. |
+| Stale packets with no move near | A stream that changed lanes was delivered by two threads, one of which stalled before it sent. | A stream waits for the thread that holds its last packet. | Shown only in a test |
+| Stale packets in a move | Only the last holder dropped a backlog. | The heir does too. | Shown only in a test |
+| Gaps of 220 to 680 ms for phones behind NAT, ending just as the overlap did | Both holders had the same orders, so the last had a permit. But only one of them had had a packet from the phone. | The last holder offers what it cannot send, and the heir hands back what it cannot. The heir gives no permit once it has found the end elsewhere. | Shown only in tests |
+| Doubts of 1.6 to 3 s on calls that ended as their address moved | The last holder kept its last hearing to itself, and the heir never heard the end. | The last holder reports as of its release. | 5, 1 and 2 doubts in about 2,700 records became 0, 1 and 0. |
+| The same, when the BYE waited for over a second | No one anchor had seen the stop. | The two holders are one witness. A silent end's BYE that waited up to 1.65 s is billed in between. | Shown only in tests |
+| A bill 1.4 s short, of a call that ended just before its owner was lost | The other end was pausing and ignored OPTIONS, so its 200 to our BYE was its only sign. | It is asked by INFO. | Shown only in a test. Bills 3.3 and 3.8 s short at full size fit it, but were not traced. |
+| Gaps of 260 to 340 ms at carriers, some seconds after a move | The heir did not know that they suppress silence, and moved them to find out whether it was cut off. | The call stores that. | Such moves after the first 22 s of a run: 108, and then 1 and 7 |
+
+### What failed, and our wrong guesses
+
+- We blamed the kernel's page faults and the host first. The profile had no stretch in the kernel of over 35 ms.
+- We meant to pace a site's addresses. The table above made that needless, and it would slow every drain on real machines for the sake of one crowded lab.
+- **A re-INVITE for the end that ignores OPTIONS** mended the bill, but also reached three phones that a takeover must leave alone, and delayed each such BYE by 0.3 s. INFO does neither.
+- **The last holder's report was first an ordinary one.** It came after the heir's, and put back the old SRTP sender and source. By our reading that cost two saves and counted two SSRCs for each such end and move. It is now marked as parting.
+- Prompting every adopted connection with ICMP would gain about 0.2 s of a BYE's wait. It was not built, since an idle socket keeps the error until its next ACK.
+- Runs at 85% busy cannot compare two builds. The same build had medians of 92 and 188. Lighter load beside eight busy loops is steadier, but not much.
+
 ## What is left
+
+**A busy host still decides the verdict.** With a third of the processor time withheld, the drain's median was 346. Only a process of its own would free the audio from the runtime's stops.
+
+An heir that has not yet timed a stream cannot tell that its first packets are late. Four were 213 ms old in one saturated run, after both holders had stalled.
+
+A carrier that takes audio only from its anchor loses 260 to 460 ms when a silence of its own is taken for a cut. That still happens before a server has seen the trunk pause once.
 
 **Connections still break before they make.** From the last marks until the heir's first backup is named, they stand still for 410 to 650 ms between two sites, and for about 830 among three:
 
@@ -73,6 +138,8 @@ A stepped test shows it, but no stale packet of a full run was traced.
 | Fetching the marks | 20 to 100 | 240 to 310 |
 | Adopting them, which is processor time | 40 to 400 | 15 to 25, with few phones |
 | The first backup and its write | 55 to 130 | 200 to 330 |
+
+With 750 to 1,300 connections on an address and only far backups, the heir alone took 600 to 1,050 ms. A caller with early media whose 200 waited that out was billed up to 1.3 s too long.
 
 A phone's TCP then repeats its INVITE after about 250 or 750 ms, so a few new calls in each site's drain take just over 1 s to ring. None was refused.
 The next steps would be an heir that is a backup beforehand, with links to its own backups open, and last marks that say that all replicas are alike, so that it need ask no other.

@@ -22,7 +22,7 @@ Of the first runs, 186 were on 18063cf3, 59 on 503bbd4a, 61 on 7e3faa04 and 422 
 
 | Script | What was seen |
 |---|---|
-| `sites-link-cut-silences-calls` | On three cores it said BUG twice, with silences of 5.7 and 14 s. On four and six it said ok, with 1.8 and 1.7 s. b9838188 had 1.9 s on four, and was not run on three. |
+| `sites-link-cut-silences-calls` | On three cores it said BUG twice, with silences of 5.7 and 14 s. On four and six it said ok, with 1.8 and 1.7 s. b9838188 had 1.9 s on four, and was not run on three. A later build had 2.0 s on three cores of its own. On three that it shared with compilers it had 13 s, but there its own line ran 0.95 s late and every lease lapsed before the cut. |
 | `history-silent-bye-as-store-returns-billed-short` | On crowded cores 7 of 24 bills were about 7 s short, and with more room none. [Its fix](bugs/history-silent-bye-as-store-returns-billed-short.md) therefore still depends on processor time. |
 | `gray-slow-disks-stall-takeover`, `gray-common-stalls-fence-healthy-servers`, `sites-far-backups-dropped` | They lost 16, 9 and 1 calls on crowded cores, and none alone. |
 | `calls-digit-twice-after-reset` | It waits 10 s for a response, and the server resets the connection after 10 s. The manual allows 16 s, so the script probably has a race. It was left as it is. |

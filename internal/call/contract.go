@@ -54,6 +54,8 @@ type Env struct {
 	Trunks  Trunks
 	// SentAt is when the effects of the call's last step were carried out.
 	SentAt time.Time
+	// OthersSentAt is the same for the other call of a Join.
+	OthersSentAt time.Time
 	// Backlog is at most how long the events behind the step's have waited. The call gives nothing up that fell due in that time.
 	Backlog time.Duration
 }

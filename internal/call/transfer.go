@@ -271,7 +271,9 @@ func (c *call) Seeks(machine Machine) bool {
 }
 
 func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
-	s, o := c.begin(env, nil), machine.(*call).begin(env, nil)
+	othersEnv := *env
+	othersEnv.SentAt = env.OthersSentAt
+	s, o := c.begin(env, nil), machine.(*call).begin(&othersEnv, nil)
 	switch {
 	case s.Pickup != nil:
 		s.Pickup.join(s, o)

@@ -12,3 +12,8 @@ func TestRecordedSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawRecorded, map[string][]uint64{"an anchor that the heir did not know of recorded in a pause": {61010796}})
 	replaySeeds(t, DrawRecorded, map[string][]uint64{"a resume began the announcement again": {9272000137, 9272000369, 9272000809, 9272000829, 9272001019}})
 }
+
+// No step of the consultation came between its resume and the join, which dated that resume by the other call's last messages.
+func TestAJoinTakesNothingFromAConsultationsRecording(t *testing.T) {
+	replaySeeds(t, DrawRecorded, map[string][]uint64{"a resume was dated by the transfer's 202": {9280003838, 9280005606}})
+}

@@ -104,7 +104,9 @@ func (o *Owner) tryJoin(idle *hosted) {
 		return
 	}
 	o.stopJoining(c)
-	own, others := c.machine.Join(o.env(c), other.machine)
+	env := o.env(c)
+	env.OthersSentAt = other.sentAt
+	own, others := c.machine.Join(env, other.machine)
 	own.Save, others.Save = true, true
 	c.joined, other.joined = other.id, c.id
 	// The call that gives a leg goes first: it must let go of the leg's anchor before the other can install it.

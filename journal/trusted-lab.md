@@ -54,7 +54,8 @@ JSON was a wrong suspect: it takes 0.2 to 0.6 s to write and 0.6 to 1.1 s to rea
 The cut needs no parser of its own. A piece that is cut wrongly is refused by the library, and any refusal has the file read whole, so messages and lines are the same. A file with one large tenant gains nothing from it.
 
 With three nodes and the command on the same three cores and no distance, `stayline apply` took 12.6 s, and 13.3 s under the profiler. The first chunk was stored after 11.5 and 9.8 s.
-**It has not been timed across the sites since.** With 32 cores we expect about 8 s before the first chunk, so 13 to 17 s in all, and the target is in doubt.
+It was also applied six times under 120 calls, with 70 ms between two sites, and with nine nodes, the lab and the command all on three cores. That took 37 to 43 s, with no false takeover, no lost call and no gap over 128 ms. Set-up's p99 was 0.6 to 1.5 s, against 0.45 s in one run without it.
+**It has not been timed across the sites on a full machine since.** With 32 cores we expect about 8 s before the first chunk, so 13 to 17 s in all, and the target is in doubt.
 
 What is left on the server is flat: 2.6 s to check, hash and note each thing, of which a third is cache misses in two maps of a million keys, 0.8 s to sort and cut the chunks, and 0.8 s for the difference.
 It stays on one core, so it takes no more from calls and leases than before. Splitting it by tenant would need the order of problems, and the numbers and domains that tenants share, to be merged afterwards.

@@ -51,7 +51,7 @@ In the last, leases and audio passed while every TCP connection stalled. All thr
 | No DF bit, as on the audio link | Not tried. Each full segment would be two fragments on every tunnel, also on those whose ICMP works. |
 | **Segments that make packets of 1,280 bytes** | Chosen. The listener's limit binds both ends, so it covers etcd's connections too. |
 
-By arithmetic, bulk traffic between nodes takes 18% more packets on a link of 1,500. Storing 62 MB of directory between two sites, on saturated cores, took 11.1, 8.0 and 6.8 s with the limit, and 7.2, 6.0 and 11.3 s without. A smaller cost would not show in that, and calls at scale were not timed. Loopback and jumbo frames would pay several times over, so they keep their size, and need ICMP.
+By arithmetic, bulk traffic between nodes takes 18% more packets on a link of 1,500. Storing 62 MB of directory between two sites, on saturated cores and up to its last report of progress, took 11.1, 8.0 and 6.8 s with the limit, and 7.2, 6.0 and 11.3 s without. A smaller cost would not show in that, and calls at scale were not timed. Loopback and jumbo frames would pay several times over, so they keep their size, and need ICMP.
 Go listens by multipath TCP where the kernel allows it, and that takes only some of TCP's options. `go.mod` turns it off.
 
 ## Zones

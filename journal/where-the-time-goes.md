@@ -57,12 +57,67 @@ Times after the loss count from the loss. Shares are of all the cores of the ser
 
 The members computed for 12% of their time, sent for 20% and waited for the disk for 4%. A sync took 3 to 4 ms.
 
+## The second table
+
+This is fc17d73e, with the speed work of this release and the fixes below. **The verdict is `fail`: 22 saved calls were lost, and the worst silence was 12.7 s.** The median silence was 1.7 s, and its p99 8.0.
+The lab ran 1.7 s late at worst, so the judge also calls the run void. Three servers were replaced before the loss, each while its host took over half of its cores, and the lost site's machines went silent over 168 ms.
+The other site held the leader, and servers were scraped every 15 s, not every second. So the gain cannot be given to any one change.
+
+| Phase | Limit | Half, 90% and the last of the servers | One request: typical, slowest 1% | Computing, sending, disk, stolen, waiting, % | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|
+| Directory applied | 4 s | 20.9, 21.2, 21.3 s | | 3, 10, 0, 13, 75 | The command, and then one node | No tail |
+| Phones registered | 42 s | 42.6, 42.8, 42.9 s | 269, 580 ms | 10, 19, 0, 15, 56 | Phones, and 93 ms for a write | No tail |
+| Calls set up | 72 s | 72.2, 72.8, 77.1 s | 207, 921 ms | 9, 26, 0, 16, 49 | Calls, and 125 ms for a save | A fault: a starved server was replaced |
+| Detection | 185 ms | 732, 744, 764 ms | 244, 736 ms for one lost server | 15, 33, 0, 13, 39 | The longest of 18 leases | No tail |
+| Fence | 255 ms | 809, 840, 893 ms | 429, 833 ms | 15, 34, 0, 13, 39 | Detection and one write | No tail |
+| Anchors open | 305 ms | 1.26, 1.37, 2.25 s | 1.15, 2.16 s | 17, 37, 0, 12, 34 | The ledger's fence, and the lists after it | A slower machine: 90% busy with an average share |
+| Claims | 355 ms | 1.80, 2.11, 2.89 s | 1.56, 2.88 s | 18, 41, 0, 11, 30 | The ledger, with up to 12 MB waiting | The same machine |
+| Re-INVITEs answered | 550 ms | 14.9, 23.6, 23.9 s | 2.2, 11.1 s | 22, 42, 0, 7, 28 | Claims; after 5 s, carriers' turns | Waiting for others: one carrier refused them with 503 |
+| New calls ring | 305 ms | Over 19 s on most | 0.55, 6.8 s | 22, 43, 0, 7, 28 | The ledger, where a write took 460 ms for 6 s | Four were refused. Most took over 1 s until 6 s after the loss, and 14% still did after 25 s. |
+
+The members computed for 13% of their time, sent for 22%, waited for the disk for 4% and lost 19% to their hosts. A sync took 4 ms.
+Only registration and a typical set-up are within twice their limits. Claims take six times theirs.
+
+## More calls
+
+The same scenario with shorter calls, so that 30,000 are still up. The rate holds for 30 s before the loss and 30 s after it. Both runs are void, as the lab was 0.6 and 1.2 s late.
+
+| Set-ups a second | Build | Before the loss: typical, slowest 1% | The leader takes and sends | Claims: half, 90%, last | Median and worst silence | Saved calls lost |
+|---|---|---|---|---|---|---|
+| 225 | The second table's | 258, 888 ms | | 1.8, 2.1, 2.9 s | 1.7, 12.7 s | 22 |
+| 1,000 | The first table's | 271, 1,020 ms | 20 and 75 MB/s | 8.4, 10.5, 10.8 s | 3.6, 14.6 s | 173 |
+| 2,000 | The second table's, and one read for a scrape | 365 ms, 9.6 s; 9% were refused | 30 and 120 MB/s | 1.5, 1.9, 2.1 s | 1.8, 14.0 s | 56 |
+
+So the cluster carries 1,000 a second, and **its limit is about 1,800**. One starved server was replaced in the last run, which caused some of the refusals.
+
+No run after the first had a second owner, a double registration or a double record. The judge's other findings, as far as I traced them:
+
+| Finding | Reading |
+|---|---|
+| Up to 85 missing records, and stuck ends | The cluster still had as many live calls. In the two that I read, a phone had hung up after the loss before any re-INVITE had reached it. |
+| Up to 1,463 wrong bills, some 2 minutes short | The examples are needless doubts of 2 s, and calls that outlived or ended in the takeover. Most calls have no audio to witness their length. **Not traced further.** |
+| 392 and 794 reports of another call's audio, at the two high rates | All but 10 came from another port than the end's own anchor, to a port that the lab had used again. The 10 fit the same cause, since all of a share's ends have one address. **That is not confirmed.** |
+| Up to 703 needless re-INVITEs | In the one that I read, the observer learnt of the takeover 2 s after the re-INVITE. |
+| Stale audio, and one stale OPTIONS obeyed 0.2 s after a fence | The examples are of starved machines. My reading is that their tunnels held packets that had passed the gate. |
+
+## What stands in the way
+
+| Obstacle | Measurement | What to try |
+|---|---|---|
+| **The ledger takes 20 to 30 MB/s between sites.** Its leader keeps 2 MiB unapplied, and a commit takes 70 to 100 ms. | At 2,000 set-ups a second it took 30 MB/s while 4 to 6 MB waited, with two of the leader's six cores idle. After the loss it took 20 to 23 MB/s for over 14 s, and up to 12 MB waited. | A window that follows the round trip; smaller saves, since a call costs about 17 KB; fewer saves for a repaired call |
+| **A site is detected at its longest lease.** Nine of the 18 had 160 or 166 ms, and three had lengthened theirs to 626. | A typical lost server was reported after 244 ms, and the last after 732. The first anchors came after that. | Find why lists wait for the last fence |
+| **A carrier's rate.** With fixed addresses each of its ends on the lost site needs a re-INVITE. | The second busiest got about 8,800 that it accepted and 5,700 that it refused, in 24 s, at a limit of 1,000 a second. Its ends moved after 6.3 s typically, and phones after 2. The lab's carrier was up to 0.8 s late, and counts repeats. | Count why an end gets more than one; run without the limit |
+| **Heirs are uneven.** | A survivor took 0 to 3 of the 18 addresses, and 220 to 1,478 calls. My reading is that each fence changes the deal. | One fence for a site |
+| **Fresh memory.** Nothing is collected just after a fence, and new pages are dear on these machines. | Page faults took 23 to 25% of a survivor's time in the first 3 s. | Keep that room mapped |
+| **The directory is handled by one process at a time.** | 21 s, while the servers waited for 75% of it | |
+| **The machines.** | The kernel and the tunnel take twice what Stayline computes, and no run was free of a starved machine. | Real machines with addresses that move |
+
 ## What it found
 
 ### The first run: the ledger stopped
 
 On 5cdc119e, with 3 cores a server and 10% of the audio, **no write was committed for 68 s after the site's loss**, and 4,169 calls were lost. The run is void, since the lab was up to 40 s late, but the lab did not cause that.
-The directory took 37.6 s. Detection took 539, 670 and 697 ms, the fence 1.4, 1.7 and 1.9 s, and the last claim 79 s.
+The directory took 37.6 s. Detection took 539, 670 and 697 ms, the fence 1.4, 1.7 and 1.9 s, and the last claim 79 s. A carrier was registered twice three times, and 708 anchors could not be opened after the stall because they belonged to other calls. I traced neither.
 
 | Cause | Evidence | Change |
 |---|---|---|
@@ -79,9 +134,22 @@ The two fixes were not run apart. No member has fallen that far behind since, so
 | A holder went through all its 8,000 connections for each question about undelivered messages. Each survivor asks for each lost server, and again every 40 ms while it has no answer, so lateness made more work. | 23 to 46% of a survivor's time | Questions that come during one search share the next. |
 | A call with no end at another server was filed under the first suitable address after a random place in the list. Where each site has a range of addresses, one address follows half of the places. | One survivor took 5,075 calls, and the median one 470 | The choice is even among the suitable addresses. |
 
+A run with only these two added to the main of that hour had its claims after 3.3, 4.4 and 10.5 s, and lost 130 calls. Searches fell to 7% of a survivor's time, and the most calls that one took to 2,157. The last was a starved machine, and the run is void.
+
 Neither shows in a small cluster, and the second not in the lab's own network, which deals addresses to the sites in turn.
 
 ## A hundred servers
 
 The question, written before the machines were started: does `growth` pass with 100 servers now, and does a rack's loss take under 1 s, where it [took 2.8](separate-machines.md#with-the-ledger)?
 It needs 100 servers of 3 cores, 5 members of 6, and 30 machines of 4 for the endpoints.
+
+**No. It collapsed in its warm-up, twice, before any fault**, so the rack's loss says nothing, and the runs were not judged. The directory took 61 and 69 s. Phones registered, with writes of 120 to 300 ms. Once the calls began, at 2,300 a second, saves took 3 to 9 s and never recovered.
+A server that I looked at held about 300 calls in place of 800.
+
+The leader's machine moved 42,000 packets a second each way, and its tunnel used 94% of a core, which seems to be all that it can. Its apply loop was nearly idle, and 15 to 28 MB waited. With 2 MiB in flight, each delay in that tunnel lowers what the ledger takes, to 5 to 11 MB/s here.
+A follower moved 28,000 packets a second. The last run that filled had members of 8 cores, and its packets were not counted. So **I cannot say whether this is a regression or slower machines**. The next step is to count a member's packets by kind, on both builds.
+
+My wrong guess: the first collapse was my own scraping. Each scrape read the ledger once for every server, which made 10,000 reads a second, and the second run had one read for a scrape and a scrape every 15 s. It collapsed in the same way.
+The first run also showed a server spending 47% of its time in sorting all servers for each doubted trunk, to find who gives a second opinion. It now counts them instead. Both changes stay.
+
+All the runs took 341 core-hours.

@@ -160,6 +160,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size on separate machines, phase by phase beside its limits, and what it found.
 - [baseline](baseline.md): The commit against which later ones were measured.
 - [past-runs](past-runs.md): The measurements of earlier commits, the failed runs too.
+- [figures-at-level-3](figures-at-level-3.md): The manual's figures before level 4, with their seeds and commits.
 - [call-rate](call-rate.md): The first measurements of calls a second.
 - [store-throughput](store-throughput.md): Where etcd's time goes.
 - [store-at-size](store-at-size.md): The limits of etcd's one apply loop.

@@ -16,15 +16,19 @@ import (
 	"stayline/internal/sip/lamps"
 )
 
-// run steps the call until it has nothing to do or waits for the store.
+// stepsInARow is how many steps one call takes before the loop serves the others. A call that rings hundreds of devices
+// gathers hundreds of events during one save, and would else keep the loop for so long that it is taken for hung.
+const stepsInARow = 32
+
+// run steps the call until it has nothing to do, waits for the store, or has had its share of the loop.
 func (o *Owner) run(c *hosted) {
 	defer panics.Escalate() // A call that it left busy would never get its record.
 	o.Outages.NoticeStall()
-	for o.idle(c) {
+	for taken := 0; o.idle(c); taken++ {
 		switch {
 		case c.broken:
 			o.endBroken(c)
-		case len(c.queue) > 0 && !c.hurryAnswer() && o.Loop.Behind():
+		case len(c.queue) > 0 && (!c.hurryAnswer() && o.Loop.Behind() || taken >= stepsInARow):
 			o.stepLater(c)
 			return
 		case len(c.queue) > 0:

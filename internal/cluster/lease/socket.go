@@ -19,8 +19,8 @@ const (
 	macSize = 16
 	// readBurst bounds the packets read between two looks at the timers, so that a flood cannot stop renewals.
 	readBurst = 256
-	// networkControl is DSCP CS6 (RFC 4594 §3.2), which queues put ahead of audio.
-	networkControl = 48 << 2
+	// NetworkControl is DSCP CS6 (RFC 4594 §3.2), which queues put ahead of audio.
+	NetworkControl = 48 << 2
 	// Packets for a machine that answers no ARP wait in the kernel, up to 208 KB for each, and count against the socket.
 	// With sendBuffer, those for 300 dead machines still leave room for the living.
 	sendBuffer = 64 << 20
@@ -48,7 +48,7 @@ func listen[In, Out Renewal | Status](local netip.AddrPort, secret keys.Secret, 
 		return nil, fmt.Errorf("lease socket: %w", err)
 	}
 	// These only help under load or faults, and the socket works without them.
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, networkControl)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, NetworkControl)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, 6)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 1<<20)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)      // Up to net.core.wmem_max.

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/ipv4"
+
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
@@ -73,6 +75,7 @@ func Start(ctx context.Context, config Config) (*Warden, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = ipv4.NewConn(conn).SetTOS(lease.NetworkControl) // It only helps under load.
 	config.Page.asked.Store(false)
 	w := &Warden{config: config, conn: conn}
 	w.child = &child{

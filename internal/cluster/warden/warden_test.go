@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/net/ipv4"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
@@ -344,5 +345,11 @@ func TestAServerThatIsStoppedForLessThanItsPatienceGoesOn(t *testing.T) {
 	nettest.Must(t, process.Signal(syscall.SIGCONT))
 	if !audio(30 * time.Second) {
 		t.Error("its gate has been shut for good")
+	}
+}
+
+func TestExcusesHaveTheDSCPOfLeases(t *testing.T) {
+	if tos, err := ipv4.NewConn(newScene(t).serve().conn).TOS(); err != nil || tos != lease.NetworkControl {
+		t.Errorf("the class is %#x: %v", tos, err)
 	}
 }

@@ -49,7 +49,7 @@ That does not show that both builds are equal on crowded cores, and none of the 
 |---|---|
 | `calls-digit-twice-after-reset` | It had trouble in 3 of 3 runs, and in 1 of 2 on 5cdc119e. It waits 10 s for a response that comes after a reset at 10 s. |
 | `phones-public-via-loses-nat-mapping` | The script's 2,500 threads kept it busy, and it was stopped after 10 minutes. It then said ok in a minute on both builds. |
-| `gray-starved-cluster-loses-calls`, `strangers-fill-the-routers-table` | The lab ran 1.7 and 5.4 s late on four shared cores, so neither run counts. The second wants ten cores, and lost 4 saved calls. Neither was run again. |
+| `gray-starved-cluster-loses-calls`, `strangers-fill-the-routers-table` | The lab ran 1.7 and 5.4 s late on four shared cores, so neither run counts. The second wants ten cores, and lost 4 saved calls. On 13 cores, and with the fix above, it said ok. The first was not run again. |
 | `net-arp-stays-under-a-switchs-limit` | One first announcement left after 33 ms, against a limit of 20 ms. A second run had 17 ms. Both stayed under the limit on packets. |
 | `net-packets-carry-their-dscp` | Two of 31,041 packets on the leases' port had no mark, and none in a second run. They were probably the warden's excuses, whose socket set none. It now does, and `TestExcusesHaveTheDSCPOfLeases` failed before. |
 | `store-four-of-five-serve-behind-force`, `members-disk-shows-records-and-sound` | These are the two open bugs. |

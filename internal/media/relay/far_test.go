@@ -259,9 +259,9 @@ func overtake(t *testing.T, oldestToHeir bool) {
 	slow, quick := f.old[0], f.heirs[0]
 	if oldestToHeir {
 		slow, quick = quick, slow
+		f.entrance = slow
+		f.talk(4 * crossing) // The heir must have had the stream.
 	}
-	f.entrance = slow
-	f.talk(4 * crossing)
 	f.wait(stall * packetTime)
 	oldest := link.Entry{Kind: link.Arrival, From: f.a.at(), To: f.a.spec.Anchor, Data: f.a.next()}
 	f.entrance = quick

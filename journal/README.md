@@ -225,6 +225,7 @@ Each of these was made by a model that had not written what it checked.
 - [newcomer-trial](newcomer-trial.md): Setting up two sites and an office from the manual and the page.
 - Whether changed tests stayed as strict: [the first reading](changed-tests.md), and then [checks](second-reading-checks.md), [calls](second-reading-calls.md), [digits and bills](second-reading-calls-and-bills.md), [connections](second-reading-connections.md), [phones](second-reading-phones.md), [data](second-reading-data.md), [restore and members](second-reading-restore-and-members.md), [late fixes](second-reading-late-fixes.md), [level 1](second-reading-level-1.md), [level 2](second-reading-level-2.md) and [queues and bills](second-reading-queues-and-bills.md).
 - [second-reading-level-4](second-reading-level-4.md): The changed tests, the proofs and the fixes of level 4.
+- [second-reading-of-turns-and-gate](second-reading-of-turns-and-gate.md): Three faults that a reading and the audit found after the work on speed, the changed tests, and the audits.
 
 ## The limits of the promises
 

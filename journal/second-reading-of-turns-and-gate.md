@@ -1,6 +1,6 @@
 # A second reading of the turns and the gate
 
-A model that wrote none of the product's code read the changes since 5cdc119e for safety, read every change to an existing test, judge and promise, and ran the outside check.
+A model that wrote none of the code under review read the changes since 5cdc119e for safety, read every change to an existing test, judge and promise, and ran the outside check.
 
 ## What it found
 

@@ -29,8 +29,10 @@ Each silence is given as p50, p99 and worst. "Late" is how late the lab ran, in 
 | `sites-quarter` | 772011 | 8c467823 | **Failed**, void | 956, 2,783, 3,068 | 671, 3,763, 5,315 | 346, 1,282, 1,712 | 1,652 | 2,432 s |
 | `sites-quarter` | 772011 | c4709801 | **Failed**, void | 87, 254, 284 | 288, 1,237, 1,944 | 187, 659, 843 | 270 | 188 s |
 | `sites-quarter` | 640219 | 73d59be9 | **Failed** | 190, 499, 938 | 235, 569, 676 | 93, 254, 425 | 498 | 148 s |
+| `sites-quarter` | 308841 | 2a60aef0 | **Failed**, void | 163, 435, 450 | 207, 288, 1,068 | 318, 2,201, 2,643 | 578 | 23 s |
 | `sites-third` | 915573 | 73d59be9 | **Failed**, void | 376, 906, 1,308 | 247, 592, 625 | 241, 712, 1,148 | 278 | 109 s |
 | `sites-full-tenth` | 381907 | ec673880 | **Failed**, void | 987, 12,120, 14,860 | The fault broke off. | 5,819, 9,880, 14,261 | 737 | 2 s |
+| `sites-full-tenth` | 727461 | 2a60aef0 | **Failed**, void | 860, 3,687, 3,728 | 442, 3,358, 5,838 | 4,093, 5,890, 10,264 | 705 | 4 s |
 
 The same runs broke these other limits.
 
@@ -43,18 +45,21 @@ The same runs broke these other limits.
 | `sites-quarter` | 8c467823 | 6 | 0 | 122 | 124 | 6,234 | A dialog error, 1,013 unreachable phones, a missing and a needless re-INVITE, a silence of 12 s |
 | `sites-quarter` | c4709801 | 1 | 0 | 1 | 1 | 0 | A stuck call |
 | `sites-quarter` | 73d59be9 | 0 | 0 | 8 | 257 | 0 | |
+| `sites-quarter` | 2a60aef0 | 0 | 0 | 0 | 0 | 0 | |
 | `sites-third` | 73d59be9 | 0 | 0 | 25 | 579 | 3,654 | 694 unreachable phones |
 | `sites-full-tenth` | ec673880 | 3,329 | 23 | | 505 | 37,338 | 1,491 dialog errors, 836 unreachable phones, 2,971 bystanders, 7,145 stuck calls; no record could be read |
+| `sites-full-tenth` | 2a60aef0 | 303 | 1 | 1,276 | 2 | 34,515 | 386 missing records, 1,189 stuck calls, 14 dialog errors, 1,412 unreachable phones, 51 missing and 14 needless re-INVITEs, a silence of 13 s |
 
+- **Drains.** The gap of 2,643 at 2a60aef0 is the worst of `sites-quarter` on a quiet host, and was not traced. It began 0.24 s after the address of one end had moved, and 123 packets were lost. Leaving out the two starved hosts, a drain of five servers onto four had worst gaps of 861, 843 and 2,643, and one of four onto five 510, 196 and 425.
 - **Bills.** Nearly all that were looked at had a needless doubt of 1.5 to 6 s. Most of those calls ended while the returned site took its addresses back, or about a second before the site's loss. One at ec673880 and one at 3f1b4407 ended just before that loss, and were billed 3.3 and 3.8 s short. At 73d59be9 a call that a drain had moved ended long after, with the right length, and still had a doubt of 3.5 s.
 - **Stale audio** at 73d59be9 was 206 to 226 old, and came 0.2 to 0.4 s after an address went home to the other site.
-- **The call lost at c4709801** had moved twice, and timed out 35 s after the site's loss. The stale action of that run was a 200 to a BYE from the lost server's epoch, which a phone on TLS took 0.9 s after the loss. Seventeen adopted connections were reset for a gap. None of this was traced. That build lost an adopted connection's restriction when it set the DSCP, which 31613fa6 fixes, and no phone had to reconnect in the runs after it.
+- **The call lost at c4709801** had moved twice, and timed out 35 s after the site's loss. The stale action of that run was a 200 to a BYE from the lost server's epoch, which a phone on TLS took 0.9 s after the loss. Seventeen adopted connections were reset for a gap. None of this was traced. That build lost an adopted connection's restriction when it set the DSCP, which 31613fa6 fixes, and after it no phone had to reconnect, except in `sites-full-tenth`.
 - **`sites-third`** reached its 10,000 calls, and kept the machine 86% busy. The servers refused 39% of new calls.
-- **`sites-full-tenth`** reached 9,584 of its 30,000 calls, and the machine was full from about 3,000. Its 36 servers and 5 members kept 28% of the machine busy without any phone, and about 47% with all phones and no call. The lab's fault of the site overflowed a netlink socket, and the store did not answer afterwards. The directory took 36.7 s.
+- **`sites-full-tenth`** at ec673880 reached 9,584 of its 30,000 calls, and the machine was full from about 3,000. Its 36 servers and 5 members kept 28% of the machine busy without any phone, and about 47% with all phones and no call. The lab's fault of the site overflowed a netlink socket, and the store did not answer afterwards. The directory took 36.7 s. At 2a60aef0 all three faults ran and the directory took 19.4 s, but the warm-up reached only 8,948 calls, the machine was 96% busy and 71% of new calls were refused.
 
 ## What stands in the way
 
-The machine is full, and audio fills it. The CPU of the servers in `sites-quarter` fell only from 2,219 s at ec673880 to 2,083 s at 73d59be9.
+The machine is full, and audio fills it. The CPU of the servers in `sites-quarter` did not change measurably: it was 2,219 s at ec673880, 2,083 s at 73d59be9 and 2,236 s at 2a60aef0.
 
 | Cores, of 32 | `sites-quarter`, 73d59be9 | `sites-third`, 73d59be9 | `sites-full-tenth`, ec673880 |
 |---|---|---|---|
@@ -82,8 +87,9 @@ So a cheaper call hardly shows in these scenarios. A third of the machine's work
 |---|---|---|---|---|---|---|---|---|---|
 | 771937 | 8c467823 | **Failed** for the drain's gap, void | 179 | 176 | 261 | 674 | 562 | 216 s | 2,293 s |
 | 771937 | 73d59be9 | Passed | 168 | 133 | 70 | 171 | 193 | 30 s | 2,297 s |
+| 552903 | 2a60aef0 | Passed | 142 | 107 | 76 | 107 | 83 | 14 s | 2,271 s |
 
-Neither lost a call, or had a wrong bill or a false takeover. The failed run's worst gaps came 31 s after the drain began, nearly all on one server that was not drained.
+None lost a call, or had a wrong bill or a false takeover. The failed run's worst gaps came 31 s after the drain began, nearly all on one server that was not drained.
 
 ## The cost of a call
 
@@ -112,6 +118,25 @@ A call costs a fifth less, and a busy server's typical set-up is 12 ms slower. T
 
 On a third machine, two runs each of 6 s gave 3,348 and 3,223 µs for 5cdc119e, and 2,817 and 2,621 for fe4fb618. At 2,500 a second, 5cdc119e refused 13 and 14%. fe4fb618 refused none there, with a p99 of 1,120 and 281, and 10% in its one try at 3,500.
 
+### Held for 60 s
+
+With `-for 60s -p99 100ms -rates 1000`, alternately:
+
+| | b9838188 | e0e66928 |
+|---|---|---|
+| µs of CPU for a call | 4,306, 4,030, 4,039 | 3,483, 3,407, 3,388 |
+| Set-up p50 | 22, 20, 20 | 37, 36, 36 |
+| Set-up p99 | 121, 78, 67 | 80, 81, 76 |
+
+In one run at 1,500 a second, e0e66928 missed the limit with a p99 of 111, at 2,614 µs for a call. So the highest rate that held is still 1,000.
+On the same machine, in one run of 8 s for each rate, the tuned rival sustained 4,000 a second (p99 50, 1,288 µs) and not 5,000 (p99 274).
+
+### Relayed calls for each core
+
+    go run ./bench/relay -calls 4000 -srtp false -rounds 1 -length 2s -relays ring,rtpengine
+
+b9838188 relayed 1,951, 1,677 and 1,550, e0e66928 relayed 1,814, 1,478 and 1,562, and rtpengine 490, 483 and 482. No packet was lost. That is no gain, and 3.1 to 3.7 times rtpengine.
+
 ## A small cluster
 
 The first scenario is `small-server-loss` with `lease_ms: 10` and the rival's load: 4,000 phones on UDP without NAT or delay, and 700 calls that last. It is too short for the probing calls, so its verdict is `not_run`. No run broke a limit or had a false takeover.
@@ -127,3 +152,7 @@ The second has three servers, three separate members, 30 phones, one call and no
 | Peak MB of an idle server; of a member | 151 in each; 185, 188, 181 | 153, 152, 153; 190, 188, 184 |
 
 The cores of the newer build's third idle run were not kept. One earlier run of each scenario, at 8c467823, had a worst silence of 72 (seed 50311), and 0.10 and 0.25 cores.
+
+## Not run
+
+`sites-third` ran on one seed of the three that the target asks for. `sites-full`, `sites-full-queues`, `rolling-restart`, `far-sites` and `harborline-browsers` were not run on this machine.

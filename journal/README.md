@@ -204,7 +204,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [steady-ci](steady-ci.md): Strict checks that do not fail by chance.
 - [trusted-lab](trusted-lab.md): A lab whose verdict can be trusted.
 - [scenarios-at-level-4](scenarios-at-level-4.md): Every run of the large scenarios at level 4.
-- [large-runs-after-the-cells](large-runs-after-the-cells.md): Every later run on 32 cores, the cost of a call beside the release, and what fills the machine.
+- [large-runs-after-the-speed-work](large-runs-after-the-speed-work.md): Every later run on 32 cores, the cost of a call beside the release, and what fills the machine.
 - [scripts-at-level-4](scripts-at-level-4.md): All the scripts at level 4, and the regression that they found.
 - [scripts-after-the-speed-work](scripts-after-the-speed-work.md): All the scripts after the speed work, and a large call that kept the loop.
 - [scenarios-at-level-3](scenarios-at-level-3.md): The scenarios and the scripts at level 3.

@@ -1,4 +1,4 @@
-# The large scenarios, after the cells, the turns and the new gate
+# The large scenarios, after the stable standbys, the turns and the new gate
 
 Every run that was made is listed, and none was repeated on the same build to get another verdict. [The runs before](scenarios-at-level-4.md) are the starting point.
 Times are in milliseconds unless they have a unit.
@@ -50,6 +50,7 @@ The same runs broke these other limits.
 | `sites-full-tenth` | ec673880 | 3,329 | 23 | | 505 | 37,338 | 1,491 dialog errors, 836 unreachable phones, 2,971 bystanders, 7,145 stuck calls; no record could be read |
 | `sites-full-tenth` | 2a60aef0 | 303 | 1 | 1,276 | 2 | 34,515 | 386 missing records, 1,189 stuck calls, 14 dialog errors, 1,412 unreachable phones, 51 missing and 14 needless re-INVITEs, a silence of 13 s |
 
+- **One more run of `sites-quarter`**, at 65f37f0e with seed 342725 and on another idle machine, **failed** and was void: the lab ran 124 late, and 237 s were withheld. Its silences were 346, 410 and 444 for the server, 210, 418 and 1,130 for the site, and 168, 508 and 953 for the drain. It had 48 stale packets as the site returned, and broke no other limit. The drain's worst gaps began 11.6 s into it, as they did at c4709801 and within 3 s of that in three more runs, so that moment is the first thing to trace.
 - **Drains.** The gap of 2,643 at 2a60aef0 is the worst of `sites-quarter` on a quiet host, and was not traced. It began 0.24 s after the address of one end had moved, and 123 packets were lost. Leaving out the two starved hosts, a drain of five servers onto four had worst gaps of 861, 843 and 2,643, and one of four onto five 510, 196 and 425.
 - **Bills.** Nearly all that were looked at had a needless doubt of 1.5 to 6 s. Most of those calls ended while the returned site took its addresses back, or about a second before the site's loss. One at ec673880 and one at 3f1b4407 ended just before that loss, and were billed 3.3 and 3.8 s short. At 73d59be9 a call that a drain had moved ended long after, with the right length, and still had a doubt of 3.5 s.
 - **Stale audio** at 73d59be9 was 206 to 226 old, and came 0.2 to 0.4 s after an address went home to the other site.
@@ -113,7 +114,7 @@ A call costs a fifth less, and a busy server's typical set-up is 12 ms slower. T
 | 918177b9, before the turns | 3,092, 3,329, 3,454 | 21, 31, 37 | 88, 135, 229 |
 | f1c82590, with the turns | 3,030, 3,185, 3,078 | 44, 53, 42 | 219, 202, 142 |
 | d11b1f7a, with the new gate | 2,984, 3,074, 3,150 | 48, 48, 46 | 200, 219, 166 |
-| 67006216, with fewer allocations and the first work on cells | 2,804, 2,972, 2,988 | 39, 43, 41 | 164, 122, 137 |
+| 67006216, with fewer allocations and the stable standbys | 2,804, 2,972, 2,988 | 39, 43, 41 | 164, 122, 137 |
 | 3f1b4407 | 3,082, 2,994, 3,033 | 43, 40, 42 | 146, 151, 148 |
 
 On a third machine, two runs each of 6 s gave 3,348 and 3,223 µs for 5cdc119e, and 2,817 and 2,621 for fe4fb618. At 2,500 a second, 5cdc119e refused 13 and 14%. fe4fb618 refused none there, with a p99 of 1,120 and 281, and 10% in its one try at 3,500.

@@ -19,7 +19,7 @@ import (
 
 // At a release, set released to its level and run the test with -freeze.
 const (
-	released   = level.Three
+	released   = level.Four
 	frozenFile = "testdata/released.txt"
 )
 

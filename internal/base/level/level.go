@@ -17,7 +17,9 @@ const (
 	Two
 	// Three is that of b9838188.
 	Three
+	// Four is that of c6a36477.
 	Four
+	Five
 
 	// Highest is the highest that this build knows. A new cluster starts at it.
 	Highest Level = iota - 1

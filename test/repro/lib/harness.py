@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 KIT = Path(__file__).resolve().parents[1]
-CACHE = Path(tempfile.gettempdir()) / "stayline-repro"
+CACHE = Path(tempfile.gettempdir()) / f"stayline-repro-{KIT.stat().st_ino}"  # Each checkout has its own builds.
 AS_USER: dict[str, Any] = {"user": 65534, "group": 65534, "extra_groups": []} if os.geteuid() == 0 else {}
 RELEASED = "5ba84b4"
 PANICS_PLANTED = False

@@ -143,17 +143,17 @@ func TestAPacedReinviteAnswersTheChallengeThatAProbeHasDrawn(t *testing.T) {
 func TestProbesKeepToACarriersRateAndHoldUpNoTakeover(t *testing.T) {
 	w := newWorld(t, crashFixed, -1)
 	carrier := w.carrier("first")
-	carrier.silent, w.turnEvery = true, time.Second
+	carrier.silent, w.turnEvery, w.trunksPulse = true, 5*time.Second, true // Each call is due a re-INVITE every 10 s.
 	for _, extension := range []string{"100", "101", "102", "103"} {
 		w.connect(w.phone(extension), outside, carrier)
 	}
-	carrier.answersAll(200, sipgo.OPTIONS)
+	carrier.answersAll(200, sipgo.OPTIONS, sipgo.INFO)
 	w.strike(crashFixed)
-	w.wait(10 * time.Second)
+	w.wait(50 * time.Second)
 	before := len(carrier.Requests(sipgo.INVITE))
-	w.wait(20 * time.Second)
-	if got := len(carrier.Requests(sipgo.INVITE)) - before; got < 10 || got > 21 || w.lastTurn.Sub(w.now) > time.Second {
-		t.Errorf("%d re-INVITEs in 20 s, and the turns are taken for %v", got, w.lastTurn.Sub(w.now))
+	w.wait(100 * time.Second)
+	if got := len(carrier.Requests(sipgo.INVITE)) - before; got < 10 || got > 21 || w.lastTurn.Sub(w.now) > w.turnEvery {
+		t.Errorf("%d re-INVITEs in 100 s, and the turns are taken for %v", got, w.lastTurn.Sub(w.now))
 	}
 }
 

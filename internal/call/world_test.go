@@ -75,8 +75,9 @@ type world struct {
 	downTrunks []string
 	lastLookup sip.Host
 	// turnEvery, if set, is the time between the turns of all carriers.
-	turnEvery time.Duration
-	lastTurn  time.Time
+	turnEvery   time.Duration
+	lastTurn    time.Time
+	trunksPulse bool // Every silent call of a trunk has a place for frequent probes.
 	// stays has until when each address has been asked to stay.
 	stays map[netip.Addr]time.Time
 	// others are the uses of each scope by calls elsewhere.
@@ -256,7 +257,7 @@ func (w *world) Pace(_ string, now time.Time) time.Time {
 	return w.lastTurn
 }
 
-func (w *world) MayPulse(string, string, time.Time) bool { return false }
+func (w *world) MayPulse(trunk, _ string, _ time.Time) bool { return trunk == "" || w.trunksPulse }
 
 func (w *world) Queued(_ string, now time.Time) bool { return w.lastTurn.After(now) }
 

@@ -35,7 +35,7 @@ func (l *Leg) ringCheckAt() time.Time {
 func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
 	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
-	s.Life.AllowPulses(!sparing && !s.Faxing() && (s.Trunk == "" || s.State == Up && s.Life.Silent() && s.Trunks.MayPulse(s.Trunk, s.LocalTag, s.Now)))
+	s.Life.AllowPulses(!sparing && !s.Faxing() && s.mayPulse())
 	if s.Life.Tick(s.TakenUntil()); txn.Due(s.Life.GoneAt(), s.TakenUntil()) {
 		if s.Life.Spoke(); s.State == Up { // One that stays has its time anew.
 			s.unanswered()
@@ -51,7 +51,7 @@ func (s Presence) settleProbe() {
 	switch due := s.Life.NextProbe(sparing); {
 	case due.After(s.Now):
 		s.probeAt = due
-	case (s.Trunk == "" || !s.Trunks.Queued(s.Trunk, s.Now)) && s.Life.Probe(sparing) && !s.Reinvite.Wanted: // More turns would hold up a takeover's.
+	case !s.turnsQueued() && s.Life.Probe(sparing) && !s.Reinvite.Wanted:
 		s.offers().want(0)
 		s.offers().settle()
 	default:
@@ -61,6 +61,18 @@ func (s Presence) settleProbe() {
 		}
 	}
 }
+
+// mayPulse reports whether the end may be probed more than once a second. A silent phone always may. Any other end needs one
+// of few places, so that a fault does not multiply the probes of the servers that are left.
+func (s Presence) mayPulse() bool {
+	if s.Trunk == "" && (s.Life.Silent() || !s.Life.Rerouted) {
+		return true
+	}
+	return s.State == Up && s.Life.WantsPulses() && s.Trunks.MayPulse(s.Trunk, s.LocalTag, s.Now)
+}
+
+// turnsQueued reports whether re-INVITEs wait for the end's carrier. A probe that joined them would hold up ends without audio.
+func (s Presence) turnsQueued() bool { return s.Trunk != "" && s.Trunks.Queued(s.Trunk, s.Now) }
 
 // Spare is for a phone that is local to its heir, and so is to get no re-INVITE from the takeover.
 func (s Presence) Spare() {

@@ -189,18 +189,17 @@ func (w *Watch) probeDue(sparing bool) time.Time {
 	case w.pulses(sparing):
 		return txn.Latest(w.Seen, asked).Add(probeOften)
 	}
-	return txn.Latest(w.Seen, asked).Add(w.probeWait(sparing))
+	return txn.Latest(w.Seen, asked).Add(w.probeWait())
 }
 
-func (w *Watch) probeWait(sparing bool) time.Duration {
+func (w *Watch) probeWait() time.Duration {
 	switch {
 	case w.audio.flowing(): // Its reports should come long before that.
 		return ProbeAfter
-	case w.Rerouted && !sparing:
-		return probeOften
-	case w.Rerouted:
-		return probePaused
 	case w.probes.waited > 0 || !w.audio.quiet() || w.stack.acceptsAny() && w.audio.silent():
+		if w.Rerouted && (w.pulse.allowed || w.Touch() != InTouch) {
+			return probePaused
+		}
 		return ProbeAfter
 	case w.pauses() && w.Touch() == InTouch: // Else its audio alone would date its BYE.
 		return probePaused
@@ -210,7 +209,7 @@ func (w *Watch) probeWait(sparing bool) time.Duration {
 
 // Probe notes that a probe is being sent, and reports whether it should be a re-INVITE rather than OPTIONS.
 func (w *Watch) Probe(sparing bool) (reinvite bool) {
-	p, wait := &w.probes, w.probeWait(sparing)
+	p, wait := &w.probes, w.probeWait()
 	if w.pulse.next = w.pulses(sparing); w.pulse.next {
 		p.waited += probeOften
 	} else {

@@ -137,8 +137,12 @@ func (w *Watch) AllowPulses(allowed bool) {
 // pulses reports whether the next probe is a pulse.
 func (w *Watch) pulses(sparing bool) bool {
 	p := &w.pulse
-	return p.allowed && (p.seq == 0 || p.replies) && w.audio.silent() && !sparing && !w.Rerouted && w.Touch() == InTouch
+	return p.allowed && (p.seq == 0 || p.replies) && w.WantsPulses() && !sparing && w.Touch() == InTouch
 }
+
+// WantsPulses reports whether nothing else would date the end's leaving. The BYE of one that is Rerouted may go to an
+// address that is gone, so even a pause in its speech counts.
+func (e *Evidence) WantsPulses() bool { return e.audio.silent() || e.Rerouted && !e.audio.flowing() }
 
 // absent reports whether the end holds, or its audio has stopped.
 func (a *audio) absent() bool { return !a.expected || a.quiet() }

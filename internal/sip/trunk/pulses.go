@@ -19,13 +19,14 @@ const (
 // pulsed has the time at which each of a trunk's dialogs last asked for its place.
 type pulsed map[string]time.Time
 
-// MayPulse reports whether one of the trunk's dialogs may be probed more than once a second.
+// MayPulse reports whether one of the trunk's dialogs may be probed more than once a second. Phones share the places of
+// the empty name.
 func (m *Manager) MayPulse(name, dialog string, now time.Time) bool {
 	if m.dir == nil {
 		return false
 	}
 	spec, known := m.dir.Trunk(name)
-	if !known {
+	if !known && name != "" {
 		return false
 	}
 	if m.pulsed[name] == nil {

@@ -23,6 +23,8 @@ const (
 	seconders = 3
 	// The owner may be the last to hear from a carrier that has only just returned, by up to ownersLag.
 	ownersLag = 5 * time.Second
+	// probesAwaited is how many of the last probes may still be answered.
+	probesAwaited = 2
 )
 
 var errNoCarrier = errors.New("the carrier of one of its trunks answers only other servers; check its route to that")
@@ -121,11 +123,12 @@ func (r *Reach) seconds(address cluster.Address) bool {
 	return able(r.Self)
 }
 
-// answeredOpinion takes the response if it is to such a probe. A 503 counts as none, as it does for the owner.
+// answeredOpinion takes the response if it is to such a probe. As for the owner, a 503 counts as none, and so does one that
+// takes over 4 s. A carrier that is slow for all would else have its trunk passed from server to server.
 func (r *Reach) answeredOpinion(response *sipgo.Response) bool {
 	for _, o := range r.opinions {
 		if o.callID == response.CallID().Value() {
-			o.answers, o.answeredAt = response.StatusCode != sipgo.StatusServiceUnavailable, r.Now()
+			o.answers, o.answeredAt = response.StatusCode != sipgo.StatusServiceUnavailable && o.cseq-response.CSeq().SeqNo < probesAwaited, r.Now()
 			r.noteOpinions()
 			return true
 		}

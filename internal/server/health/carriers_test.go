@@ -115,3 +115,20 @@ func TestAServerWithAFixedAddressSendsATrunkAwayWhileItsCarrierAnswersOnlyOthers
 		o.silence(func(sip.Flow) bool { return false })
 	}
 }
+
+func TestACarrierThatIsTooSlowForItsOwnerIsTooSlowForTheOthers(t *testing.T) {
+	for delay, reaches := range map[time.Duration]bool{3 * time.Second: true, 10 * time.Second: false} {
+		o, others := newOffice(t, 6, 0), netip.MustParseAddr("192.0.2.200")
+		o.View.Addresses[others] = cluster.Address{IP: others, Holder: 2, Epoch: 1}
+		o.trunkIsDownAt(others)
+		o.delay = func(flow sip.Flow) time.Duration {
+			if flow.Remote == carrier.Remote {
+				return delay
+			}
+			return time.Millisecond
+		}
+		if o.loop.Advance(time.Minute); len(o.Entry.Reaches) == 1 != reaches {
+			t.Errorf("with answers after %v it reaches %q", delay, o.Entry.Reaches)
+		}
+	}
+}

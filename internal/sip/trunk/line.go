@@ -40,6 +40,7 @@ type line struct {
 	stopped bool
 
 	registration
+	removals
 	lookup lookup
 	misses map[netip.AddrPort]int // The probes in a row that each host has missed. One that is not listed gets none yet.
 }
@@ -72,11 +73,26 @@ func (l *line) after(d time.Duration, f func()) (cancel func()) {
 	})
 }
 
-// advance stores first, and sends only when the store has all of the record.
+// advance stores what has changed, and sends what the stored epoch and Contact allow. A write of anything else holds
+// nothing up, so that a trunk stays registered while the store takes no writes.
 func (l *line) advance() {
-	if l.stopped || l.writing {
-		return
+	if !l.stopped && !l.writing {
+		l.store()
 	}
+	if !l.stopped && l.mayAct() && !lacksFamily(&l.record) {
+		l.startProbes()
+		l.registerIfDue()
+	}
+}
+
+// mayAct reports whether an heir would outrank this line's requests, and know the Contact that they register.
+func (l *line) mayAct() bool {
+	is, was := &l.record, &l.stored
+	return is.Epoch == was.Epoch && is.CallID == was.CallID && is.Contact == was.Contact && l.sent < lastRequest
+}
+
+// store brings the record up to date, and writes it if it has changed.
+func (l *line) store() {
 	// Only this line knows the old account, so it hands the trunk over once that is free.
 	if l.followDirectory(); l.pin != l.ip && !l.leaving() {
 		l.record.IP, l.record.Owner, l.record.Registered, l.record.Problem = l.pin, 0, false, ""
@@ -95,11 +111,6 @@ func (l *line) advance() {
 	l.record.Problem = l.problem()
 	if value := codec.Encode(l.record); !bytes.Equal(value, codec.Encode(l.stored)) {
 		l.write(store.Op{Key: l.record.Key(), Value: value})
-		return
-	}
-	if !lacksFamily(&l.record) {
-		l.startProbes()
-		l.registerIfDue()
 	}
 }
 
@@ -110,7 +121,7 @@ func (l *line) followDirectory() {
 		return
 	}
 	if moved {
-		l.record.Contact, l.record.Retired, l.record.Hosts, l.lookup = "", nil, nil, lookup{}
+		l.record.Contact, l.record.Retired, l.record.Hosts, l.lookup, l.removals = "", nil, nil, lookup{}, removals{}
 	}
 	if moved || l.spec.Password != l.wanted.Password || l.spec.RegisterSeconds != l.wanted.RegisterSeconds {
 		l.retryAt = nil

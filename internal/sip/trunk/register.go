@@ -26,7 +26,6 @@ const (
 	maxRetryAfter = time.Hour
 	// maxRepeats bounds the challenges and corrections within one attempt.
 	maxRepeats = 5
-	maxRetired = 8
 )
 
 // registration is the state of a line's REGISTER requests.
@@ -71,7 +70,8 @@ func (l *line) chooseContact() {
 		return
 	}
 	retired := slices.DeleteFunc(append(l.record.Retired, l.record.Contact), func(old string) bool { return old == "" || old == contact })
-	l.record.Contact, l.record.Retired, l.record.Registered = contact, retired[max(0, len(retired)-maxRetired):], false
+	l.record.Contact, l.record.Retired, l.record.Registered = contact, retired, false
+	l.mayComeLate = len(retired) > 0
 	l.registerSoon()
 }
 
@@ -116,8 +116,8 @@ func (l *line) registerIfDue() {
 	if len(hosts) == 0 {
 		return
 	}
-	a := &attempt{remote: hosts[l.failures%len(hosts)].Remote, contact: l.record.Contact, retired: slices.Clone(l.record.Retired)}
-	if l.apart && len(a.retired) > 0 {
+	a := &attempt{remote: hosts[l.failures%len(hosts)].Remote, contact: l.record.Contact, retired: l.nextRemovals()}
+	if l.apart && len(a.retired) > 0 || len(a.retired) < len(l.record.Retired) {
 		a.contact = ""
 	}
 	l.asking = true
@@ -177,19 +177,20 @@ func (l *line) repeat(a *attempt, response *sipgo.Response) bool {
 func (l *line) conclude(a *attempt, response *sipgo.Response) {
 	var wait time.Duration
 	accepted := response != nil && response.IsSuccess()
-	// Removal is given up if the carrier refuses it outright, or if nothing else is left to do for the account.
-	if accepted || a.contact == "" && (l.record.Contact == "" || response != nil && response.IsClientError()) {
-		l.record.Retired = slices.DeleteFunc(l.record.Retired, func(old string) bool { return slices.Contains(a.retired, old) })
+	abandons := !accepted && a.contact == "" && l.abandonsRemoval(response)
+	if accepted || abandons {
+		l.dropRetired(a.retired)
 	}
 	if response != nil && !accepted {
 		l.noteRetryAfter(a.remote, response)
 	}
 	switch {
 	case accepted:
-		l.failures, l.refusal = 0, ""
-		if a.contact != "" {
+		if l.failures, l.refusal = 0, ""; a.contact != "" {
 			wait = l.registered(a, response)
 		}
+		wait = l.retireListed(a, response, wait)
+	case abandons:
 	case response != nil && !l.apart && a.contact != "" && len(a.retired) > 0:
 		l.apart = true
 	default:

@@ -60,6 +60,10 @@ type world struct {
 	contacts   map[string]time.Time     // Until when each is registered.
 	registers  []*sipgo.Request
 	last       sip.Flow // Of the last accepted REGISTER.
+	// refuses, if set, gives the status with which a REGISTER is refused, or 0.
+	refuses func(*sipgo.Request) int
+	several bool // The carrier allows several contacts, and lists them.
+	stalled bool // The store takes no writes.
 }
 
 func ipOf(server int) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(server + 1)}) }
@@ -118,7 +122,13 @@ func (w *world) put(record interface{ Key() string }) {
 }
 
 func (w *world) Submit(txn store.Txn, done func(store.Result)) {
-	w.After(delay, func() { done(w.apply(txn)) })
+	w.After(delay, func() {
+		if w.stalled {
+			w.Submit(txn, done)
+		} else {
+			done(w.apply(txn))
+		}
+	})
 }
 
 func (w *world) Resolve(_ string, _ sip.Transport, done func([]netip.AddrPort, error)) {
@@ -158,6 +168,11 @@ func (w *world) register(request *sipgo.Request, flow sip.Flow) (int, []sipgo.He
 	if status := w.overloaded[flow.Remote]; status != 0 {
 		return status, []sipgo.Header{sipgo.NewHeader("Retry-After", "120 (maintenance);duration=60")}
 	}
+	if w.refuses != nil {
+		if status := w.refuses(request); status != 0 {
+			return status, nil
+		}
+	}
 	challenge := &digest.Challenge{Realm: "carrier", Nonce: "n"}
 	want, _ := digest.Digest(challenge, digest.Options{Method: "REGISTER", URI: request.Recipient.String(), Username: request.To().Address.User, Password: "secret"})
 	if !strings.Contains(strings.Join(sip.Values(request, "Authorization"), ""), want.Response) {
@@ -177,17 +192,24 @@ func (w *world) register(request *sipgo.Request, flow sip.Flow) (int, []sipgo.He
 		case w.countFirst && len(w.registered()) > 0 && w.registered()[0] != uri:
 			return 403, nil
 		default:
-			next[uri] = w.Now().Add(20 * time.Second)
+			granted, _ := strconv.Atoi(cmp.Or(w.grant, "20"))
+			next[uri] = w.Now().Add(time.Duration(granted) * time.Second)
 		}
 	}
-	if len(next) > 1 {
+	if len(next) > 1 && !w.several {
 		w.t.Errorf("two contacts at once: %v", next)
 	}
 	w.contacts, w.last = next, flow
 	if w.lists != nil {
 		return 200, []sipgo.Header{sipgo.NewHeader("Contact", w.lists(request.Contact().Address.String()))}
 	}
-	return 200, []sipgo.Header{sipgo.NewHeader("Expires", cmp.Or(w.grant, "20"))}
+	headers := []sipgo.Header{sipgo.NewHeader("Expires", cmp.Or(w.grant, "20"))}
+	for _, contact := range slices.Sorted(maps.Keys(next)) {
+		if w.several {
+			headers = append(headers, sipgo.NewHeader("Contact", "<"+contact+">"))
+		}
+	}
+	return 200, headers
 }
 
 func (w *world) registered() []string {

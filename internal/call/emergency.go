@@ -11,16 +11,22 @@ import (
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/privacy"
 )
 
 // This file decides all that an emergency call is exempt from. A rule that can refuse or end a call asks here, and does
 // not read the marks itself. How the service is hunted is in vigil.go, and whom it is shown in package routing.
 
-// IsEmergency reports whether an INVITE leads to an emergency number, and so is exempt from a server's limits on new calls.
-func IsEmergency(dir directory.Directory, req *sipgo.Request, now time.Time) bool {
-	tenant, _ := dir.TenantByDomain(privacy.Claimed(req).Host)
-	return routing.IsEmergency(dir, routing.Read(dir, tenant.Name, sip.User(req.Recipient)).Target, now)
+// IsEmergency reports whether an INVITE leads to an emergency number, and so is exempt from a server's limits on new calls. It is
+// routed as its call will be. A caller who is still to be challenged is the zero one, and is taken for the phone that it claims to be.
+func IsEmergency(dir directory.Directory, caller auth.Caller, req *sipgo.Request, now time.Time) bool {
+	if caller.Trunk == "" && caller.Tenant == "" {
+		tenant, _ := dir.TenantByDomain(privacy.Claimed(req).Host)
+		caller.Tenant = tenant.Name
+	}
+	_, meant := route(dir, caller, req)
+	return routing.IsEmergency(dir, meant.Target, now)
 }
 
 // exemptFromChecks reports whether a new call is let in with a body that cannot be read, or without the encryption that it needs.

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/call/calltest"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/siptest"
 )
 
@@ -289,7 +290,7 @@ func TestCallThatProvisioningSendsToAnEmergencyNumberIsOne(t *testing.T) {
 	})
 	for number, want := range map[string]bool{"555": true, "101": true, "556": false, "557": false, "122": false} {
 		phone := siptest.Phone{Extension: "102", Domain: "acme.test", CallID: "c"}
-		if call.IsEmergency(w.dir, siptest.Parse[*sipgo.Request](t, phone.Invite(number)), w.now) != want {
+		if call.IsEmergency(w.dir, auth.Caller{}, siptest.Parse[*sipgo.Request](t, phone.Invite(number)), w.now) != want {
 			t.Errorf("%s is an emergency: %v", number, !want)
 		}
 	}

@@ -55,7 +55,7 @@ func TestPlaceAndEmergency(t *testing.T) {
 			t.Errorf("%s is placed at %v, %v", number, phone, ok)
 		}
 	}
-	if !call.IsEmergency(dir, request(t, "INVITE", "911", "", "text/plain", ""), time.Time{}) || call.IsEmergency(dir, request(t, "INVITE", "100", "", "text/plain", ""), time.Time{}) {
+	if !call.IsEmergency(dir, auth.Caller{}, request(t, "INVITE", "911", "", "text/plain", ""), time.Time{}) || call.IsEmergency(dir, auth.Caller{}, request(t, "INVITE", "100", "", "text/plain", ""), time.Time{}) {
 		t.Error("the wrong number is an emergency")
 	}
 }

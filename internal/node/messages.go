@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/panics"
 	"stayline/internal/call"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/transport"
@@ -82,7 +83,7 @@ func (in *incarnation) dispatch(message sipgo.Message, flow sip.Flow, at time.Ti
 	case to.offer(flow, contained):
 	case flow.Transport == sip.UDP:
 		shed.WithLabelValues(to.kind).Inc()
-	case to.sources == &in.calling && request.IsInvite() && !call.IsEmergency(in.directory(), request, in.loop.Now()):
+	case to.sources == &in.calling && request.IsInvite() && !call.IsEmergency(in.directory(), auth.Caller{}, request, in.loop.Now()):
 		shed.WithLabelValues(to.kind).Inc()
 		in.transport.Send(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
 	default:

@@ -50,7 +50,7 @@ func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Ca
 		e.place(invite, e.Self)
 		return
 	}
-	if call.IsEmergency(e.Directory(), request, e.Now()) { // Only here can it go on without the store.
+	if call.IsEmergency(e.Directory(), caller, request, e.Now()) { // Only here can it go on without the store.
 		e.place(invite, e.Self)
 		return
 	}
@@ -109,7 +109,7 @@ func (e *Edge) Admit(invite peer.ToOwner) {
 	if !ok {
 		return
 	}
-	emergency, waited := call.IsEmergency(e.Directory(), request, e.Now()), e.Now().Sub(invite.SIP.At)
+	emergency, waited := call.IsEmergency(e.Directory(), *invite.SIP.Caller, request, e.Now()), e.Now().Sub(invite.SIP.At)
 	switch placed, passed := e.Routes.Placement(invite.Call); {
 	case e.Routes.Epoch(invite.Call) > 0: // A retransmission: the call has an owner, or had one.
 		invite.SIP.Caller = nil

@@ -63,14 +63,14 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		if send := func() { e.SendSIP(*refusal) }; flow.Transport.Reliable() {
 			send() // Its connection repeats it.
 		} else {
-			e.Queue.Respond(id, e.Now(), func() bool { return call.IsEmergency(dir, request, e.Now()) }, send)
+			e.Queue.Respond(id, e.Now(), func() bool { return call.IsEmergency(dir, auth.Caller{}, request, e.Now()) }, send)
 		}
 		return true
 	}
 	arrived := at
 	at = e.notBefore(request, flow, at)
 	e.Queue.Offer(admission.Call{
-		ID: id, Tenant: call.TenantOf(dir, caller, request), Emergency: call.IsEmergency(dir, request, arrived), At: at,
+		ID: id, Tenant: call.TenantOf(dir, caller, request), Emergency: call.IsEmergency(dir, caller, request, arrived), At: at,
 		Admit: func() {
 			e.Loop.Post(func() {
 				if invite := e.received(id, request, flow, at); !e.Owner.Deliver(invite) {
@@ -101,7 +101,7 @@ func (e *Edge) notBefore(request *sipgo.Request, flow sip.Flow, at time.Time) ti
 // sheds reports whether an INVITE is refused without a challenge.
 func (e *Edge) sheds(id ident.CallID, dir directory.Directory, request *sipgo.Request, at time.Time) bool {
 	tenant := claimedTenant(dir, request)
-	return tenant != "" && !auth.Signed(request) && !call.IsEmergency(dir, request, at) && e.Queue.Sheds(id, tenant)
+	return tenant != "" && !auth.Signed(request) && !call.IsEmergency(dir, auth.Caller{}, request, at) && e.Queue.Sheds(id, tenant)
 }
 
 // refuse is for a call that the queue has no room for. Just after an address has come, its INVITE may be a copy of one that the

@@ -209,3 +209,18 @@ func TestACarriersInviteIsNoOlderThanItsDate(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeatureServersCallToItsTenantsEmergencyNumberDoesNotWait(t *testing.T) {
+	d := newFullDoor(t, auth.Caller{Trunk: "pbx"})
+	dir, err := directory.Build(directory.File{
+		Tenants:   []directory.Tenant{{Name: "acme", Domain: "acme.test"}},
+		Trunks:    []directory.Trunk{{Name: "carrier", Host: "192.0.2.8"}, {Name: "pbx", Host: "192.0.2.9", Serves: []string{"acme"}}},
+		Emergency: []directory.Emergency{{Number: "911", Tenant: "acme", Trunks: []string{"carrier"}}},
+	})
+	nettest.Must(t, err)
+	d.Directory = func() directory.Directory { return dir }
+	before := d.admitted
+	if d.request(sipgo.INVITE, "911", "help"); d.admitted != before+1 {
+		t.Error("it was not admitted")
+	}
+}

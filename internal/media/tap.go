@@ -63,6 +63,7 @@ type Files interface {
 
 // Spool is a server's own disk, for the chunks that Files is slow to take.
 type Spool interface {
-	// Keep does not block, and returns nil if it has no room. The chunk is kept until release, and with left until Files has it.
+	// Keep does not block, and returns nil if it has no room. The chunk is kept until it is part of a stored file.
+	// release ends the caller's own offers, and left says that Files has not taken it.
 	Keep(chunk Chunk) (release func(left bool))
 }

@@ -52,6 +52,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		Serve: func(mux *http.ServeMux) {
 			n.time.Serve(mux)
 			keeping.Serve(mux)
+			n.merger().Serve(mux)
 			serveFormat(mux)
 			serveLevel(mux)
 		},

@@ -5,37 +5,16 @@ import (
 	"path/filepath"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/ident"
-	"stayline/internal/base/level"
-	"stayline/internal/ledger"
-	"stayline/internal/ledger/notes"
-	"stayline/internal/sounds"
-	"stayline/internal/sounds/client"
+	"stayline/internal/base/trouble"
 	"stayline/internal/sounds/spool"
+	"stayline/internal/voicemail/late"
 )
 
 func (n *node) startSpool() *spool.Spool {
 	return spool.Start(spool.Config{
-		Dir: filepath.Join(n.cfg.DataDir, "unsent"), Put: n.sounds.Put, Announce: n.announceSound, Log: n.log,
-		Takes: func() bool {
-			return n.sounds.Agree(n.sounds.Members(), client.Inquiry{}, func(s client.Standing) bool { return s.Takes })
-		},
+		Dir: filepath.Join(n.cfg.DataDir, "unsent"), KeepFree: int64(n.cfg.Sounds.KeepFreeMB) << 20, Troubles: &trouble.Node, Log: n.log,
+		Cluster: late.Cluster{Client: n.sounds, Ledger: n.ledger, Server: n.cfg.Name},
 	})
-}
-
-func (n *node) announceSound(ctx context.Context, calls []ident.CallID) error {
-	if n.store.Level() < level.Four {
-		return nil
-	}
-	note := sounds.Waiting{At: clock.Now(), Calls: calls}.Note(n.cfg.Name)
-	book := ledger.Notebook{Log: n.ledger}
-	if len(calls) == 0 {
-		if stored, err := book.Find(ctx, notes.Named(note.Key)); err != nil || len(stored.Notes) == 0 {
-			return err
-		}
-	}
-	_, err := book.Commit(ctx, notes.Txn{Put: []notes.Note{note}})
-	return err
 }
 
 // awaitSpool gives the members drainTime to take the sound that waits. What they do not is sent after the next start.

@@ -26,6 +26,7 @@ import (
 	"stayline/internal/voicemail"
 	"stayline/internal/voicemail/delivery"
 	"stayline/internal/voicemail/email"
+	"stayline/internal/voicemail/late"
 )
 
 // relightEvery is how often one server asks which mailboxes have changed.
@@ -37,6 +38,7 @@ const othersReturnWithin = time.Hour
 func (n *node) dialSounds(ctx context.Context) *client.Client {
 	return client.New(ctx, client.Config{
 		Self: n.store.Self(), Probe: n.store.Probe(), Level: n.store.Level, Members: func() []cluster.Member { return n.view.Load().Members.List },
+		Awaited: func(ctx context.Context, call ident.CallID) bool { return late.Awaited(ctx, n.mailboxes(), call) },
 		Alive: func(member cluster.Member) bool {
 			return slices.ContainsFunc(n.store.Status(), func(s etcd.MemberStatus) bool { return s.Member == member && s.Alive })
 		},
@@ -45,6 +47,10 @@ func (n *node) dialSounds(ctx context.Context) *client.Client {
 
 func (n *node) mailboxes() voicemail.Mailboxes {
 	return voicemail.Mailboxes{Notebook: ledger.Notebook{Log: n.ledger}, Files: n.sounds}
+}
+
+func (n *node) merger() late.Merger {
+	return late.Merger{Mailboxes: n.mailboxes(), Directory: n.delivery.Directory, Level: n.store.Level, Now: clock.Now}
 }
 
 func (n *node) leads() bool { return n.leader(context.Background()) == n.cfg.Name }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/ledger/outbox"
 	"stayline/internal/media"
@@ -38,6 +39,9 @@ type Gap struct {
 
 // Assembly makes the Recording of a Draft whose call has ended, one part at a time.
 type Assembly struct {
+	// Level is the cluster's.
+	Level level.Level
+
 	recording Recording
 	marked    []Gap
 	unheard   []Gap
@@ -52,7 +56,7 @@ type assembled struct {
 // Assemble begins one.
 func (d *Draft) Assemble(now time.Time) *Assembly {
 	length := d.lengthMS(now)
-	a := &Assembly{recording: Recording{Heading: d.Heading, LengthMS: length}, parts: make([]assembled, 1+max(0, length*bytesPerMS-1)/media.PartBytes)}
+	a := &Assembly{recording: Recording{Heading: d.Heading, LengthMS: length}, parts: partsFor(length)}
 	for _, gap := range d.Unheard {
 		gap.UntilMS = min(gap.UntilMS, length)
 		a.unheard = append(a.unheard, gap)
@@ -67,6 +71,10 @@ func (d *Draft) Assemble(now time.Time) *Assembly {
 		}
 	}
 	return a
+}
+
+func partsFor(lengthMS int64) []assembled {
+	return make([]assembled, 1+max(0, lengthMS*bytesPerMS-1)/media.PartBytes)
 }
 
 // Length is that of the whole recording.
@@ -174,6 +182,22 @@ func joined(gaps []Gap, apartMS int64) (fewer []Gap) {
 
 func byStart(a, b Gap) int { return cmp.Compare(a.FromMS, b.FromMS) }
 
+// without returns the pieces of a gap that lie between some others, which are in order. A piece may be empty.
+func without(gap Gap, others []Gap) (pieces []Gap) {
+	for _, other := range others {
+		if other.FromMS < gap.UntilMS && other.UntilMS > gap.FromMS {
+			before := gap
+			before.UntilMS, gap.FromMS = other.FromMS, other.UntilMS
+			pieces = append(pieces, before)
+		}
+	}
+	return append(pieces, gap)
+}
+
+func (a *Assembly) gaps() []Gap {
+	return slices.SortedStableFunc(slices.Values(slices.Concat(a.marked, a.lost())), byStart)
+}
+
 // lost returns where sound is absent though no mark says so.
 func (a *Assembly) lost() (lost []Gap) {
 	for channel := range media.Channels {
@@ -182,14 +206,7 @@ func (a *Assembly) lost() (lost []Gap) {
 			absent = append(absent, part.absent[channel]...)
 		}
 		for _, gap := range joined(absent, 0) {
-			for _, marked := range a.marked {
-				if marked.FromMS < gap.UntilMS && marked.UntilMS > gap.FromMS {
-					before := gap
-					before.UntilMS, gap.FromMS = marked.FromMS, marked.UntilMS
-					lost = append(lost, before)
-				}
-			}
-			lost = append(lost, gap)
+			lost = append(lost, without(gap, a.marked)...)
 		}
 	}
 	lost = joined(slices.DeleteFunc(lost, func(g Gap) bool { return g.UntilMS-g.FromMS < leastGapMS }), 0)
@@ -203,7 +220,10 @@ func (a *Assembly) lost() (lost []Gap) {
 // the draft is gone. With notify, the tenant's webhook is told.
 func (a *Assembly) Close(now time.Time, notify bool) notes.Txn {
 	r := a.recording
-	r.File, r.Gaps = a.parts[0].file, slices.SortedStableFunc(slices.Values(slices.Concat(a.marked, a.lost())), byStart)
+	r.File, r.Gaps = a.parts[0].file, a.gaps()
+	if a.Level >= level.Five {
+		r.Unheard = a.unheard
+	}
 	txn := Restore(r.note())
 	for _, part := range a.parts[1:] {
 		if part.file.Samples > 0 {

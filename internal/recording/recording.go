@@ -30,6 +30,8 @@ type Recording struct {
 	LengthMS int64       `cbor:"2,keyasint" level:"2"`
 	Gaps     []Gap       `cbor:"3,keyasint,omitempty" level:"2"`
 	File     sounds.File `cbor:"4,keyasint" level:"2"` // Its first part.
+	// Unheard is its Draft's. Those gaps stay, whatever sound comes late.
+	Unheard []Gap `cbor:"5,keyasint,omitempty" level:"5"`
 }
 
 // Prefix begins the keys of a tenant's recordings, which sort from the oldest.
@@ -62,8 +64,16 @@ func (r Recording) LaterParts() (notes.Query, bool) {
 
 func (r Recording) note() notes.Note { return notes.Note{Key: r.Key(), Value: codec.Encode(&r)} }
 
+// KeyOf returns that of the note which has a part's file.
+func (r Recording) KeyOf(part sounds.ID) string {
+	if part.Part == 0 {
+		return r.Key()
+	}
+	return r.Tenant.Key(partsPart + part.String())
+}
+
 func (r Recording) partNote(file sounds.File) notes.Note {
-	return notes.Note{Key: r.Tenant.Key(partsPart + file.ID.String()), Value: codec.Encode(&file)}
+	return notes.Note{Key: r.KeyOf(file.ID), Value: codec.Encode(&file)}
 }
 
 // Read reports whether a note is a recording.
@@ -75,16 +85,24 @@ func Read(note notes.Note) (Recording, bool) {
 	return r, err == nil && r.Key() == note.Key && r.LengthMS >= 0
 }
 
-// Delete takes the answer to LaterParts. It fails if the recording has been deleted.
+// Delete takes the answer to LaterParts. It fails if the recording has been deleted, or has got late sound.
 func (r Recording) Delete(later []notes.Note) notes.Txn {
 	txn := notes.Txn{If: []notes.Condition{notes.Present(r.Key())}}
 	for _, note := range append([]notes.Note{r.note()}, later...) {
 		if txn.Put = append(txn.Put, notes.Note{Key: note.Key}); FileOf(note) != nil {
-			sounds.Forget(&txn, *FileOf(note))
-			txn.Add = append(txn.Add, notes.Addend{Key: UsedKey(r.Tenant), N: -int64(FileOf(note).Samples)})
+			txn.If = append(txn.If, sounds.Named(*FileOf(note)))
+			forget(&txn, r.Tenant, *FileOf(note))
 		}
 	}
+	if query, some := r.LaterParts(); some {
+		txn.If = append(txn.If, notes.Condition{Key: query.Prefix, Test: notes.Fewer, N: int64(len(later) + 1)})
+	}
 	return txn
+}
+
+func forget(txn *notes.Txn, tenant notes.Tenant, file sounds.File) {
+	sounds.Forget(txn, file)
+	txn.Add = append(txn.Add, notes.Addend{Key: UsedKey(tenant), N: -int64(file.Samples)})
 }
 
 // What follows takes any note of a tenant, for backups and for the tenant's deletion.

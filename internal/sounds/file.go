@@ -81,7 +81,7 @@ func NewFile(id ID, audio []byte) File {
 }
 
 // Is reports whether these are the file's contents.
-func (f File) Is(audio []byte) bool { return NewFile(f.ID, audio) == f }
+func (f File) Is(audio []byte) bool { return NewFile(f.ID, audio) == File{f.ID, f.Samples, f.Sum, 0} }
 
 // WAV returns a file's contents as 16-bit PCM, which every player takes.
 func WAV(audio []byte) []byte {

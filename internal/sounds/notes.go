@@ -61,6 +61,9 @@ func Name(txn *notes.Txn, file File, user string) {
 	change(txn, file, append(Entry{onMembers}, user...))
 }
 
+// Named is true until a file is given up, as it is when late sound is merged into it.
+func Named(file File) notes.Condition { return notes.Present(FilePrefix + file.Name()) }
+
 // Forget makes a transaction give up a file.
 func Forget(txn *notes.Txn, file File) { change(txn, file, nil) }
 
@@ -111,7 +114,7 @@ func ParseName(name string) (File, bool) {
 		return File{}, false
 	}
 	samples, _ := strconv.Atoi(parts[4]) // The pattern has checked it.
-	return File{id, samples, parts[5]}, true
+	return File{ID: id, Samples: samples, Sum: parts[5]}, true
 }
 
 func idOf(parts []string) (ID, bool) {

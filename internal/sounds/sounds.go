@@ -29,6 +29,8 @@ const (
 var (
 	// ErrEmpty says that no sound was recorded.
 	ErrEmpty = errors.New("nothing was recorded")
+	// ErrLacking says that a message's file would lack sound which may wait on a server.
+	ErrLacking = errors.New("some of the sound has not reached the members")
 	// ErrMissing says that those who were asked have answered, and have no sound copy of a file.
 	ErrMissing = errors.New("the sound file is missing or damaged")
 )
@@ -52,6 +54,8 @@ type File struct {
 	ID      ID     `cbor:"1,keyasint" level:"2"`
 	Samples int    `cbor:"2,keyasint" level:"2"` // Each is a byte.
 	Sum     string `cbor:"3,keyasint" level:"2"` // The first half of their SHA-256, in hexadecimal.
+	// End is the offset of its chunks at which a message ends, by which late ones find their place. It is 0 if that is not known.
+	End int64 `cbor:"4,keyasint,omitempty" level:"5"`
 }
 
 // Length is how long the file plays.

@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// WaitingPrefix and a server's name make the key of its Waiting. It needs level 4.
+	// WaitingPrefix and a server's name make the key of its Waiting. A build of level 3 never reads such a key, so it needs no level.
 	WaitingPrefix = "sound/waiting/"
 	// RenewWaiting is how often a server writes its Waiting again.
 	RenewWaiting = time.Minute
-	// WaitingLasts is how long one counts, in which a machine can start again.
+	// WaitingLasts is how long one counts, in which a machine can start again. Sound that comes after that is merged.
 	WaitingLasts = 10 * time.Minute
 )
 

@@ -17,6 +17,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/base/limit"
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/trouble"
@@ -34,6 +35,7 @@ import (
 	"stayline/internal/store/storetest"
 	"stayline/internal/voicemail"
 	"stayline/internal/voicemail/delivery"
+	"stayline/internal/voicemail/late"
 	"stayline/internal/voicemail/mailbox"
 )
 
@@ -93,7 +95,8 @@ func siteAround(t *testing.T, log *ledgertest.Log, send delivery.Sender) *site {
 	}
 	s.client = client.New(t.Context(), client.Config{
 		Probe: probe.NewClient(&net.Dialer{}, s.tls.Clone()), Members: func() []cluster.Member { return listed },
-		Alive: func(m cluster.Member) bool { return !s.members[m.Name[0]-'0'].down.Load() },
+		Awaited: func(ctx context.Context, call ident.CallID) bool { return late.Awaited(ctx, s.Mailboxes, call) },
+		Alive:   func(m cluster.Member) bool { return !s.members[m.Name[0]-'0'].down.Load() },
 	})
 	s.Mailboxes = voicemail.Mailboxes{Notebook: ledger.Notebook{Log: s.log}, Files: s.client}
 	s.provision(directory.File{}, 0)
@@ -121,6 +124,7 @@ func (s *site) start(i int) {
 	})
 	mux := http.NewServeMux()
 	k.Serve(mux)
+	late.Merger{Mailboxes: s.Mailboxes, Directory: func() directory.Directory { return s.dir.Load() }, Level: func() level.Level { return level.Highest }, Now: s.now}.Serve(mux)
 	var serving sync.RWMutex // Closing the server waits for no request, which could then write to a folder that is being removed.
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == string(client.AskPut) {

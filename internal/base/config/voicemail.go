@@ -13,7 +13,8 @@ import (
 // Sounds says where a member keeps messages and greetings.
 type Sounds struct {
 	Dir string `yaml:"dir,omitempty"` // The folder sounds in DataDir, if empty.
-	// KeepFreeMB is what sound leaves free of that folder's disk: a twentieth, but at least 512 MiB and at most 4 GiB.
+	// KeepFreeMB is what sound leaves free of that folder's disk, and of DataDir's while it waits on a server:
+	// a twentieth, but at least 512 MiB and at most 4 GiB.
 	KeepFreeMB int `yaml:"keep_free_mb,omitempty"`
 	S3         S3  `yaml:"s3,omitempty"`
 }
@@ -57,7 +58,7 @@ func ReadSecret(path string) (string, error) {
 }
 
 func (c *checker) sounds(n Node) {
-	c.require(n.Member || n.Sounds == Sounds{}, "sounds", "only members keep sound; move this section to their files")
+	c.require(n.Member || n.Sounds == Sounds{KeepFreeMB: n.Sounds.KeepFreeMB}, "sounds", "only members keep sound; move this section to their files")
 	const least, most = 256, 1 << 30
 	keep := n.Sounds.KeepFreeMB
 	c.require(keep == 0 || keep >= least && keep <= most, "sounds.keep_free_mb", "write at least %d, which the store and the call records need", least)

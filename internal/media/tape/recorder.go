@@ -94,15 +94,15 @@ func (r *Recorder) store(chunk media.Chunk, done func(error)) {
 	case r.files == nil:
 		done(errors.New("there is no store of sound files"))
 	case !r.unstored.TryAcquire(weight):
-		done(r.spool(chunk)(errors.New("too much audio waits for the store"), true))
+		done(r.spool(chunk)(errors.New("too much audio waits for the store")))
 	default:
 		r.group.Go(func() {
 			defer r.unstored.Release(weight)
-			spooled := sync.OnceValue(func() func(error, bool) error { return r.spool(chunk) })
+			spooled := sync.OnceValue(func() func(error) error { return r.spool(chunk) })
 			slow := time.AfterFunc(spoolAfter, func() { spooled() })
 			err := r.put(chunk)
-			if stopped := err != nil && r.storing.Err() != nil; !slow.Stop() || stopped {
-				err = spooled()(err, stopped)
+			if !slow.Stop() || err != nil {
+				err = spooled()(err)
 			}
 			done(err)
 		})
@@ -112,24 +112,24 @@ func (r *Recorder) store(chunk media.Chunk, done func(error)) {
 // errSpooled says that a chunk is not stored yet, and that the spool will see to it.
 var errSpooled = errors.New("it waits on this server's disk")
 
-// spool copies a chunk to the server's disk. The function takes the outcome of its offers, and whether it is left to the spool.
-func (r *Recorder) spool(chunk media.Chunk) func(err error, left bool) error {
+// spool copies a chunk to the server's disk. The function takes the outcome of its offers.
+func (r *Recorder) spool(chunk media.Chunk) func(error) error {
 	var release func(bool)
 	if r.Spool != nil {
 		release = r.Spool.Keep(chunk)
 	}
-	return func(err error, left bool) error {
+	return func(err error) error {
 		if release == nil {
 			return err
 		}
-		if release(left); left {
+		if release(err != nil); err != nil {
 			return errSpooled
 		}
 		return err
 	}
 }
 
-// put outlasts any fault of the store. It gives up only a chunk that keeps failing while others are taken.
+// put outlasts any fault of the store. It leaves to the spool a chunk that keeps failing while others are taken.
 func (r *Recorder) put(chunk media.Chunk) error {
 	if len(chunk.Audio) == 0 {
 		_ = r.shares.hold(r.storing, chunk, func() error { return nil }) // If storing has ended, the offer fails too.

@@ -116,12 +116,8 @@ func (s *recordingsAPI) get(ctx context.Context, in *MessageID) (recording.CallR
 
 func (s *recordingsAPI) delete(ctx context.Context, in *MessageID) (recording.CallRecording, error) {
 	r, err := s.find(ctx, in)
-	if err != nil {
-		return r.Shown(), err
-	}
-	txn, err := s.Deletion(ctx, r)
 	if err == nil {
-		_, err = s.Commit(ctx, txn)
+		err = s.Delete(ctx, r)
 	}
 	return r.Shown(), err
 }

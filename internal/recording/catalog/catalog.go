@@ -75,6 +75,24 @@ func (c Catalog) Deletion(ctx context.Context, r recording.Recording) (notes.Txn
 	return r.Delete(later), err
 }
 
+// Delete returns once the recording is gone.
+func (c Catalog) Delete(ctx context.Context, r recording.Recording) error {
+	for {
+		txn, err := c.Deletion(ctx, r)
+		if err == nil {
+			_, err = c.Commit(ctx, txn)
+		}
+		if err == nil {
+			r, err = c.At(ctx, r.Key()) // Late sound may have changed it.
+		}
+		if errors.Is(err, ErrNone) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
 // Open returns a recording's WAV file. It has loaded the first part, and loads the others as they are read.
 func (c Catalog) Open(ctx context.Context, r recording.Recording) (*io.SectionReader, error) {
 	later, err := c.laterParts(ctx, r)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
@@ -40,6 +42,8 @@ type Config struct {
 	Alive func(cluster.Member) bool
 	// Level returns the cluster's. Nil stands for the highest.
 	Level func() level.Level
+	// Awaited, which may be nil, reports whether a server has said that some of a call's sound waits on it.
+	Awaited func(context.Context, ident.CallID) bool
 }
 
 // Client implements sounds.Store.
@@ -147,12 +151,37 @@ func (c *Client) Read(ctx context.Context, _, name string) ([]byte, error) {
 
 // Seal implements sounds.Store.
 func (c *Client) Seal(ctx context.Context, id sounds.ID) (sounds.File, error) {
-	audio, err := c.Join(ctx, id)
-	if err != nil {
+	chunks, err := c.Chunks(ctx, id)
+	audio := sounds.Join(chunks)
+	switch {
+	case err != nil:
 		return sounds.File{}, err
+	case len(audio) == 0:
+		return sounds.File{}, sounds.ErrEmpty
+	case c.lacks(ctx, id, chunks):
+		return sounds.File{}, sounds.ErrLacking
 	}
 	file := sounds.NewFile(id, audio)
+	if c.reached(level.Five) {
+		file.End = sounds.EndOf(chunks)
+	}
 	return file, c.Save(ctx, file, audio)
+}
+
+// lacks reports whether a server that was lost has taken more of a message with it than a takeover may cost.
+func (c *Client) lacks(ctx context.Context, id sounds.ID, chunks []sounds.Chunk) bool {
+	start, between := sounds.Unaccounted(chunks)
+	if between > sounds.LongestBreak {
+		return true
+	} else if c.Awaited == nil || start <= sounds.UsualStart && between <= media.ChunkTime {
+		return false
+	}
+	for began := time.Now(); c.Awaited(ctx, id.Call); { // A server that lives withdraws its note a moment after its last chunk.
+		if time.Since(began) > stragglerWait || !clock.Pause(ctx, askNextAfter) {
+			return true
+		}
+	}
+	return false
 }
 
 // Sealer implements sounds.Sealer.

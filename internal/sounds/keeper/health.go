@@ -27,7 +27,6 @@ const (
 	lost        trouble.Kind = "sounds_lost"
 	bucketFails trouble.Kind = "sounds_s3"
 	unknown     trouble.Kind = "sounds_unknown"
-	setAside    trouble.Kind = "sounds_aside"
 	tooMany     trouble.Kind = "sounds_too_many"
 	filling     trouble.Kind = "sounds_filling"
 )
@@ -103,7 +102,7 @@ func (k *Keeper) tendDisk(context.Context) (err error) {
 		k.open.Store(folder)
 	}
 	if folder.HasAside() {
-		k.Troubles.Raise(setAside, fmt.Sprintf("%s has sound that the store no longer knew after a force or a start from an old disk", folder.AsideDir()))
+		k.Troubles.Raise(sounds.SetAside, fmt.Sprintf("%s has sound that the store no longer knew after a force or a start from an old disk", folder.AsideDir()))
 	}
 	room, err := folder.Probe()
 	if errors.Is(err, fs.ErrNotExist) {

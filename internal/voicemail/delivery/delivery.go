@@ -69,14 +69,18 @@ func Run(ctx context.Context, cfg Config) {
 	} {
 		round := task.Do
 		task.Do = func(ctx context.Context) error {
-			var usable bool
-			if _ = cfg.Copy.Look(func(s *ledger.State) { usable = s.Level() >= level.Two }); !usable {
+			if cfg.level() < level.Two {
 				return nil
 			}
 			return round(ctx)
 		}
 		tasks.Go(func() { task.Repeat(ctx, cfg.Log) })
 	}
+}
+
+func (c Config) level() (reached level.Level) {
+	_ = c.Copy.Look(func(s *ledger.State) { reached = s.Level() }) // A copy that is not open is at none.
+	return reached
 }
 
 // commit reports whether the first transaction was done.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
@@ -71,9 +72,10 @@ func (d *deliverer) round(ctx context.Context) error {
 			continue
 		}
 		since := cmp.Or(d.ended[draft.ID], time.Now())
-		if ended[draft.ID] = since; awaited[draft.ID.Call] != nil {
+		ended[draft.ID] = since
+		if reason := awaited.reason(draft.ID, recording.IsDraft(note)); reason != nil {
 			d.mu.Lock()
-			d.failures[draft.ID] = awaited[draft.ID.Call]
+			d.failures[draft.ID] = reason
 			d.mu.Unlock()
 		} else if d.Leads() || time.Since(since) > leadersTurn+time.Duration(len(d.ended))*turnPerDraft {
 			d.begin(ctx, draft)
@@ -157,16 +159,30 @@ func (d *deliverer) begin(ctx context.Context, draft anyDraft) {
 }
 
 func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
-	var file sounds.File
-	if !draft.Greeting && !draft.Upload {
-		var err error
-		ended := func(chunks []sounds.Chunk) bool { return sounds.Ended(chunks, 0) }
-		file, err = d.seal(ctx, material{id: draft.ID, join: sounds.Join, ended: ended, awaits: d.awaits})
-		if err != nil {
-			return err
+	if draft.Greeting || draft.Upload {
+		_, err := d.commit(ctx, draft.Discard())
+		return err
+	}
+	var end int64
+	var whole bool
+	join := func(chunks []sounds.Chunk) []byte {
+		start, between := sounds.Unaccounted(chunks)
+		end, whole = sounds.EndOf(chunks), sounds.Ended(chunks, 0) && start <= sounds.UsualStart && between == 0
+		return sounds.Join(chunks)
+	}
+	ended := func(chunks []sounds.Chunk) bool { return sounds.Ended(chunks, 0) }
+	file, err := d.seal(ctx, material{id: draft.ID, join: join, ended: ended, awaits: d.awaits(false)})
+	if err != nil {
+		return err
+	}
+	txn := draft.Close(file)
+	if d.level() >= level.Five {
+		file.End = end
+		if txn = draft.Close(file); file.Length() < mailbox.Shortest && !whole {
+			txn = draft.Shelve()
 		}
 	}
-	done, err := d.commit(ctx, draft.Close(file))
+	done, err := d.commit(ctx, txn)
 	if done && file.Length() >= mailbox.Shortest {
 		delivered.Inc()
 	}

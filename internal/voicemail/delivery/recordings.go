@@ -39,6 +39,7 @@ func (d *deliverer) finish(ctx context.Context, key string) error {
 	}
 	now := d.Now()
 	assembly := draft.Assemble(now)
+	assembly.Level = d.level()
 	save := func(ctx context.Context, file sounds.File, audio []byte) error {
 		return d.Recordings.Make(ctx, client.Making{File: file, Draft: draft, At: media.InstantOf(now)}, audio)
 	}
@@ -50,7 +51,7 @@ func (d *deliverer) finish(ctx context.Context, key string) error {
 	}
 	for _, id := range parts {
 		join := func(chunks []sounds.Chunk) []byte { return assembly.Join(id, chunks) }
-		if _, err := d.seal(ctx, material{id, join, ended, save, assembly.Length(), parts[1:], d.awaits}); err != nil {
+		if _, err := d.seal(ctx, material{id, join, ended, save, assembly.Length(), parts[1:], d.awaits(true)}); err != nil {
 			return err
 		}
 		ended = nil

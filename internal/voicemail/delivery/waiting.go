@@ -12,26 +12,41 @@ import (
 	"stayline/internal/sounds"
 )
 
-// awaited has, for each call whose sound still waits on a server, the reason to make no file of it. Full disks wait for
-// nobody, since only finished files free their room.
-func (d *deliverer) awaited(ctx context.Context) (map[ident.CallID]error, error) {
-	if full, err := d.Copy.Find(ctx, notes.Named(sounds.FullKey)); err != nil || len(full.Notes) > 0 {
-		return nil, err
+// awaited has, for each call whose sound still waits on a server, the reason to make no file of it. A message would be heard
+// without that sound. But only finished files free room, so on full disks a recorded call gets it later.
+func (d *deliverer) awaited(ctx context.Context) (w waits, _ error) {
+	full, err := d.Copy.Find(ctx, notes.Named(sounds.FullKey))
+	if err != nil {
+		return w, err
 	}
-	calls := map[ident.CallID]error{}
+	w = waits{len(full.Notes) > 0, map[ident.CallID]error{}}
 	for note, err := range ledger.EachNote(ctx, d.Copy, sounds.WaitingPrefix) {
 		if err != nil {
-			return nil, err
+			return w, err
 		}
 		reason := fmt.Errorf("some of their sound is still on %s", strings.TrimPrefix(note.Key, sounds.WaitingPrefix))
 		for _, call := range sounds.WaitingCalls(note.Value, d.Now()) {
-			calls[call] = reason
+			w.calls[call] = reason
 		}
 	}
-	return calls, nil
+	return w, nil
 }
 
-func (d *deliverer) awaits(ctx context.Context, id sounds.ID) error {
-	awaited, err := d.awaited(ctx)
-	return cmp.Or(err, awaited[id.Call])
+type waits struct {
+	full  bool
+	calls map[ident.CallID]error
+}
+
+func (w waits) reason(id sounds.ID, recordedCall bool) error {
+	if w.full && recordedCall {
+		return nil
+	}
+	return w.calls[id.Call]
+}
+
+func (d *deliverer) awaits(recordedCall bool) func(context.Context, sounds.ID) error {
+	return func(ctx context.Context, id sounds.ID) error {
+		awaited, err := d.awaited(ctx)
+		return cmp.Or(err, awaited.reason(id, recordedCall))
+	}
 }

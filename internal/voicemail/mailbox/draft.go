@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"stayline/internal/ledger/notes"
-	"stayline/internal/ledger/outbox"
 	"stayline/internal/sounds"
 )
 
@@ -54,10 +53,33 @@ func (d Draft) Discard() (txn notes.Txn) {
 
 // Deliver makes the sealed recording a new message, lights the lamp and asks for its e-mail. It fails only if the draft
 // has been delivered or discarded.
-func (d Draft) Deliver(file sounds.File) notes.Txn {
+func (d Draft) Deliver(file sounds.File) notes.Txn { return d.deliver(file, d.At) }
+
+func (d Draft) deliver(file sounds.File, mailDue time.Time) notes.Txn {
 	m := Message{Box: d.Box, File: file, At: d.At, From: d.From, FromName: d.FromName}
 	txn := m.Add()
-	txn.Put = append(txn.Put, outbox.Box(MailPrefix).Note(outbox.Item{About: m.Key(), Due: d.At}))
+	txn.Put = append(txn.Put, m.mail(mailDue))
+	return txn
+}
+
+// EmptyPrefix and an ID make the key of the Draft of a message that has ended with too little sound, while more may wait on a
+// server. It needs level 5.
+const EmptyPrefix = "sound/empty/"
+
+// EmptyKey returns one.
+func EmptyKey(id sounds.ID) string { return EmptyPrefix + id.String() }
+
+// Shelve is Discard, but lets late sound make the message after all.
+func (d Draft) Shelve() notes.Txn {
+	txn := d.Discard()
+	txn.Put = append(txn.Put, notes.Note{Key: EmptyKey(d.ID), Value: encode(&d)})
+	return txn
+}
+
+// Revive is Deliver after Shelve. The file needs a new draft.
+func (d Draft) Revive(file sounds.File, now time.Time) notes.Txn {
+	txn := d.deliver(file, now)
+	txn.If, txn.Put = append(txn.If, notes.Present(EmptyKey(d.ID))), append(txn.Put, notes.Note{Key: EmptyKey(d.ID)})
 	return txn
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/ledger/notes"
+	"stayline/internal/ledger/outbox"
 	"stayline/internal/sounds"
 )
 
@@ -86,7 +87,7 @@ func (m Message) Add() notes.Txn {
 	return txn
 }
 
-// Move puts the message in a folder. It fails if the message has been moved or deleted since it was read.
+// Move puts the message in a folder. It fails as Delete does.
 func (m Message) Move(to Folder) notes.Txn {
 	txn := m.remove()
 	m.Folder = to
@@ -95,7 +96,22 @@ func (m Message) Move(to Folder) notes.Txn {
 	return txn
 }
 
-// Delete fails if the message has been moved or deleted since it was read.
+// Replace gives the message a file with more sound, in place of that file's draft. Nobody has heard all of that, so it is new
+// again, and its e-mail is sent again. It fails as Delete does.
+func (m Message) Replace(file sounds.File, now time.Time) notes.Txn {
+	txn := m.Delete()
+	m.File, m.Folder = file, New
+	txn.Put = append(txn.Put, m.note(), m.mail(now))
+	sounds.Keep(&txn, file, m.Key())
+	m.count(&txn, 1)
+	return txn
+}
+
+func (m Message) mail(due time.Time) notes.Note {
+	return outbox.Box(MailPrefix).Note(outbox.Item{About: m.Key(), Due: due})
+}
+
+// Delete fails if the message has been moved, replaced or deleted since it was read.
 func (m Message) Delete() notes.Txn {
 	txn := m.remove()
 	txn.Put = []notes.Note{{Key: m.Key()}}
@@ -104,7 +120,7 @@ func (m Message) Delete() notes.Txn {
 }
 
 func (m Message) remove() notes.Txn {
-	txn := notes.Txn{If: []notes.Condition{{Key: m.Key(), Test: notes.Begins, Value: []byte{byte(m.Folder)}}}}
+	txn := notes.Txn{If: []notes.Condition{{Key: m.Key(), Test: notes.Begins, Value: []byte{byte(m.Folder)}}, sounds.Named(m.File)}}
 	m.count(&txn, -1)
 	return txn
 }

@@ -114,7 +114,7 @@ func (s *step) invited(e Invited) {
 	pickup := pickupIn(req, party, meant, s.Now)
 	s.Pair[0], s.Emergency = l.ID, target.At(s.Now).Emergency && s.exemptFromChecks(req, target)
 	s.open(s.env, e.At, s.Epoch, l, target, sip.User(req.Recipient))
-	s.Record.HiddenFrom, l.Place.Passed = s.hiddenNumber(l, req), s.passedIn(req, l, target)
+	s.Record.HiddenFrom, l.Place.Passed = s.hiddenNumber(l, req), s.passedIn(req, l)
 	tenant, _ := s.Directory.Tenant(party.Tenant)
 	s.Music = tenant.Music
 

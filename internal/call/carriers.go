@@ -14,6 +14,7 @@ import (
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/privacy"
 	"stayline/internal/sip/txn"
 )
 
@@ -26,21 +27,28 @@ const (
 	rateWait = 4 * time.Second
 )
 
-// passedIn returns the headers of a caller's INVITE that its own trunk lists, or one to which it is routed.
-func (s *step) passedIn(req *sipgo.Request, caller *leg.Leg, target routing.Target) (passed []leg.Header) {
+// passedIn returns the headers of a caller's INVITE that its own trunk lists or, for a phone, that any does. It leaves out
+// those that would show a hidden party.
+func (s *step) passedIn(req *sipgo.Request, caller *leg.Leg) (passed []leg.Header) {
 	names := s.TrunkOf(caller).PassHeaders
-	for _, name := range target.Trunks {
-		if trunk, _ := s.Directory.Trunk(name); caller.Trunk == "" {
-			names = slices.Concat(names, trunk.PassHeaders)
+	if trunks := s.Directory.Trunks(); caller.Trunk == "" {
+		for i := range trunks {
+			names = append(names, trunks[i].PassHeaders...)
 		}
 	}
+	if len(names) == 0 {
+		return nil
+	}
+	phone, _ := s.Directory.Phone(caller.Party.Tenant, caller.Party.Extension)
+	secrets := privacy.SecretsOf(req, caller.Party.Withheld || phone.Withhold)
 	size := 0
 	for i, name := range names {
-		if listsHeader(names[:i], name) {
+		values := sip.Values(req, name)
+		if len(values) == 0 || listsHeader(names[:i], name) {
 			continue
 		}
-		for _, value := range sip.Values(req, name) {
-			if grown := size + len(name) + len(value); grown <= maxPassed && !strings.ContainsAny(value, "\r\n") {
+		for _, value := range values {
+			if grown := size + len(name) + len(value); grown <= maxPassed && !strings.ContainsAny(value, "\r\n") && !secrets.ShownBy(value) {
 				passed, size = append(passed, leg.Header{Name: name, Value: value}), grown
 			}
 		}

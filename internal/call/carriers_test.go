@@ -167,3 +167,77 @@ func TestCallsOverATrunksRateTakeTheSpareOrWait(t *testing.T) {
 		})
 	}
 }
+
+func TestARedirectionReachesNoAccountOfAnotherTenant(t *testing.T) {
+	for name, use := range map[string]func(*directory.File, *directory.Tenant){
+		"an emergency number": func(f *directory.File, t *directory.Tenant) {
+			f.Emergency = append(f.Emergency, directory.Emergency{Number: "911", Tenant: t.Name, Trunks: []string{"theirs"}})
+		},
+		"a forward": func(_ *directory.File, t *directory.Tenant) {
+			t.Phones = append(t.Phones, directory.Phone{Extension: "777", Forward: &directory.Forward{Always: "trunk:theirs/+15550100"}})
+		},
+		"a number": func(_ *directory.File, t *directory.Tenant) {
+			t.Numbers = append(t.Numbers, directory.Number{Number: "+12025550777", Destination: "trunk:theirs/+15550100"})
+		},
+		"a group": func(_ *directory.File, t *directory.Tenant) {
+			t.Groups = append(t.Groups, directory.Group{Extension: "777", Members: []directory.Destination{"trunk:theirs/+15550100"}})
+		},
+	} {
+		for _, number := range []string{outside, "911"} {
+			for owner, reaches := range []bool{true, false} {
+				scripted(t, func(w *world) {
+					w.provision(func(f *directory.File) {
+						withNeighbour(f)
+						f.Trunks, f.Emergency[0].Trunks = append(f.Trunks, directory.Trunk{Name: "theirs", Host: "theirs.test"}), []string{"first", "second"}
+						use(f, &f.Tenants[owner])
+					})
+					theirs := w.carrier("theirs")
+					w.carrier("second")
+					w.carrier("first").OnCall = func(c *calltest.Call) { c.Refuse(302, "Contact: <sip:1@theirs.test>\r\n") }
+					w.phone("100").Dial(number)
+					w.wait(time.Second)
+					expect(w, "that "+number+" left on the trunk of "+name, len(theirs.Calls) > 0, reaches)
+				})
+			}
+		}
+	}
+}
+
+func TestARedirectionKeepsItsMaddrAndTheCallersHeaders(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			f.Trunks = append(f.Trunks, directory.Trunk{Name: "third", Host: "third.test", PassHeaders: []string{"X-Case"}})
+		})
+		desk, third := w.phone("100"), w.carrier("third")
+		w.carrier("first").OnCall = func(c *calltest.Call) { c.Refuse(302, "Contact: <sip:1@first.test;maddr=third.test>\r\n") }
+		desk.Headers = "X-Case: 7\r\n"
+		desk.Dial(outside)
+		expect(w, "the header", calltest.Header(w.rings(third).Invite, "X-Case"), "7")
+	})
+}
+
+func TestNoPassedHeaderShowsAHiddenParty(t *testing.T) {
+	const asserted = "P-Asserted-Identity: \"Ann Other\" <sip:+12025550177@first.test>\r\n"
+	for sent, passes := range map[string]bool{
+		"Remote-Party-ID: \"Ann Other\" <sip:+12025550177@first.test>;privacy=full":          false,
+		"Remote-Party-ID: <sip:+12025550177@first.test>;party=redirecting;privacy=full":      false,
+		"Remote-Party-ID: <sip:+12025550177@first.test>;privacy=off":                         true,
+		"History-Info: <sip:+12025550177@first.test?Privacy=history>;index=1":                false,
+		"History-Info: <sip:+12025550177@first.test>;index=1\r\nPrivacy: history":            false,
+		"P-Charge-Info: <tel:+12025550100>\r\nPrivacy: id":                                   false,
+		"X-Billing: (202) 555-0177\r\n" + asserted + "Privacy: id":                           false,
+		"X-Name: ANN OTHER\r\n" + asserted + "Privacy: id":                                   false,
+		"User-to-User: 3132303235353530313737;encoding=hex\r\n" + asserted + "Privacy: user": false,
+		"X-Billing: (202) 555-0177\r\n" + strings.TrimSpace(asserted):                        true,
+		"X-Case: 12345678\r\n" + asserted + "Privacy: id":                                    true,
+	} {
+		scripted(t, func(w *world) {
+			name, _, _ := strings.Cut(sent, ":")
+			w.adaptFirst(func(t *directory.Trunk) { t.PassHeaders = []string{name} })
+			desk, carrier := w.phone("100"), w.carrier("first")
+			carrier.Headers = sent + "\r\n"
+			carrier.Dial(reception)
+			expect(w, "that the phone gets "+sent, calltest.Header(w.rings(desk).Invite, name) != "", passes)
+		})
+	}
+}

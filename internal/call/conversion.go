@@ -28,12 +28,13 @@ func (s *step) convert(a, b *leg.Leg) bool {
 	return a.Converted(b)
 }
 
-// settleConversion is for a caller that has named none of its callee's codecs, and for two ends that have each refused the other's.
+// settleConversion is for a caller that has named none of its callee's codecs, in its INVITE or its ACK, and for two ends that have each refused the other's.
 func (s *step) settleConversion() {
 	a, b := s.leg(s.Pair[0]), s.leg(s.Pair[1])
 	switch {
 	case a == nil || b == nil:
-	case a.Session.RefusesChange && b.Session.RefusesChange, a.In.Unanswered() && a.Session.Named().Shared(b.Session.Codecs()) == nil:
+	case a.Session.RefusesChange && b.Session.RefusesChange, b.Ack.Waiting() && a.State == leg.Up,
+		a.In.Unanswered() && a.Session.Named().Shared(b.Session.Codecs()) == nil:
 		s.convert(a, b)
 	}
 }
@@ -72,7 +73,7 @@ func (d *dialler) offerMore(s *step, l *leg.Leg) bool {
 	if l.Place.Emergency && l.Place.Refusal == sipgo.StatusUnsupportedMediaType {
 		shed = cmp.Or(shed, routing.ShedDocument)
 	}
-	if coding.Playable(s.leg(d.For).Session.Codecs()) == nil || !l.MayBeOfferedMore(s.View) {
+	if coding.Playable(s.leg(d.For).Session.Codecs()) == nil || !s.On(l).MayBeOfferedMore(s.leg(d.For)) {
 		return false
 	}
 	if d.Widened = true; l.IsPhone() {

@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -219,10 +220,8 @@ func (in *Incoming) Describe(s Side) bool {
 	var d sdp.Description
 	ok := true
 	if theirs := &far.Session; in.Exchange.Delayed() {
-		codecs := theirs.Remote.Codecs.With(theirs.Local.Codecs)
-		if len(codecs) == 0 { // It picks up a call that made no offer either.
-			codecs = sdp.Common
-		}
+		farListed := slices.ContainsFunc(s.Call.Legs(), func(l *Leg) bool { return l.State == Up && len(s.TrunkOf(l).Codecs) > 0 })
+		codecs := coding.LateOffer(theirs, s.asCallee(), farListed)
 		d = s.Session.Describe(o.site(), o.firstFrame(), codecs, theirs.Remote.Ptime)
 	} else if d, ok = o.answerTo(s.Session.Remote); !ok {
 		return false
@@ -283,6 +282,9 @@ func (s offers) solicited() sdp.Description {
 	}
 	if far := s.far(); far.Answered && !far.Session.RefusesChange && !offer.Codecs.Fax() && offer.WebRTC == nil {
 		offer.Codecs = offer.Codecs.With(far.Session.Named().Shared(coding.Own))
+		if listed := s.site().Codecs; s.Session.Codecs().HasNamed(listed) {
+			offer.Codecs = offer.Codecs.Only(listed)
+		}
 	}
 	return offer
 }

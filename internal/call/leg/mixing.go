@@ -1,9 +1,12 @@
 package leg
 
 import (
+	"slices"
+
 	"stayline/internal/call/coding"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
 )
 
@@ -37,11 +40,21 @@ func (l *Leg) Sees(other *Leg) Far {
 	return far
 }
 
-func (l *Leg) asCallee(view *cluster.View) coding.Callee {
-	return coding.Callee{Phone: l.IsPhone(), Browser: l.isBrowser(), Emergency: l.Place.Emergency, Convertible: mayConvert(view, l.Place.Emergency)}
+func (s Side) asCallee() coding.Callee {
+	help := s.Place.Emergency || s.Call.Status().Emergency
+	return coding.Callee{Phone: s.IsPhone(), Browser: s.isBrowser(), Emergency: s.Place.Emergency, Convertible: mayConvert(s.View, help), Listed: s.TrunkOf(s.Leg).Codecs}
 }
 
-// MayBeOfferedMore reports whether a mixer could convert to a codec that the first INVITE lacked.
-func (l *Leg) MayBeOfferedMore(view *cluster.View) bool {
-	return l.asCallee(view).MayBeOfferedMore(l.Out.Offer.Codecs)
+// MayBeOfferedMore reports whether a widened INVITE would have a speech codec that the first lacked.
+func (s Side) MayBeOfferedMore(waiting *Leg) bool {
+	widened := (&Outgoing{Widened: true}).firstOffer(s, waiting)
+	return s.Out.Offer.Known() && slices.ContainsFunc(widened.Codecs.Without(s.Out.Offer.Codecs), sdp.Codec.Voice)
+}
+
+// refuseUnlisted answers for a carrier whose trunk rules out the codecs that it would be asked to take.
+func (s offers) refuseUnlisted() {
+	if wanted := s.wanted(); s.Session.Mismatches(wanted) && s.asCallee().Bars(s.Session.Codecs(), wanted) {
+		s.Session.RefusesChange = true
+		s.Note(Agreed) // The step after that save asks the other end, or converts.
+	}
 }

@@ -109,16 +109,24 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	s.State, s.Out = Ringing, o
 	s.Note(LegsChanged)
 	o.URI, o.Phase, o.SentBy, o.Method, o.Seq = s.Target, Prepared, s.Advertised(s.Path.Flow.Local), sipgo.INVITE, s.Next()
-	// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
-	// A callee that accepts SRTP need not offer it. And an emergency service is not to wait for the save before its ACK.
-	mustOffer := !s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered || s.Place.Emergency
-	needs := coding.Needs{Offer: mustOffer, Renegotiable: waiting.State == Up && !o.Narrow, Recordable: o.Recordable, Widest: o.Widened, Among: s.TrunkOf(s.Leg).Codecs}
-	if codecs := coding.FirstOffer(&waiting.Session, s.asCallee(s.View), needs); len(codecs) > 0 {
-		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)
+	if o.Offer = o.firstOffer(s, waiting); o.Offer.Known() {
 		o.Version = s.Session.Number(&o.Offer, s.Rand)
 	} else {
 		s.CallID += noOffer
 	}
+}
+
+// firstOffer is unknown if the INVITE is to have none.
+func (o *Outgoing) firstOffer(s Side, waiting *Leg) sdp.Description {
+	// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
+	// A callee that accepts SRTP need not offer it. And an emergency service is not to wait for the save before its ACK.
+	mustOffer := !s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered || s.Place.Emergency
+	needs := coding.Needs{Offer: mustOffer, Renegotiable: waiting.State == Up && !o.Narrow, Recordable: o.Recordable, Widest: o.Widened}
+	codecs := coding.FirstOffer(&waiting.Session, s.asCallee(), needs)
+	if len(codecs) == 0 {
+		return sdp.Description{}
+	}
+	return s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)
 }
 
 // Release sends a prepared INVITE.

@@ -69,6 +69,9 @@ func (s offers) tick() {
 
 // settle sends a re-INVITE if the end needs one and the dialog is free for it.
 func (s offers) settle() {
+	if s.State == Up && len(s.TrunkOf(s.Leg).Codecs) > 0 {
+		s.refuseUnlisted()
+	}
 	if due := &s.Reinvite; s.State == Up && due.Waiting() && due.NotBefore.Equal(due.Turn) && s.mustChange() {
 		due.Hurry() // A transfer, or the other end's offer, would not outlast the wait for a carrier's turn.
 	}

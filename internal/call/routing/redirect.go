@@ -14,6 +14,7 @@ import (
 // TrunksAt returns the carriers' trunks that a redirection's URI names by their host, domain or name, and that may and can dial
 // the target. Another tenant's account is never among them.
 func TrunksAt(dir directory.Directory, uri sipgo.Uri, to Target) (names []string) {
+	uri.Host = uri.UriParams.GetOr("maddr", uri.Host) // RFC 3261 §19.1.1.
 	for _, trunk := range dir.Trunks() {
 		usual := "5060"
 		if sip.ParseTransport(trunk.Transport).Secure() {

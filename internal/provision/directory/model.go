@@ -239,7 +239,7 @@ type Directory interface {
 	Trunk(name string) (Trunk, bool)
 	Trunks() []Trunk // In order of name.
 	Route(tenant, e164 string) (Route, bool)
-	// IsOthers reports whether a trunk is on routes of other tenants, and on none that this one can use.
+	// IsOthers reports whether a trunk is in other tenants' routes, emergency numbers or destinations, and in none of this one's and no general route.
 	IsOthers(trunk, tenant string) bool
 	// Emergency returns the tenant's own emergency number, else its country's, else the one for all tenants.
 	Emergency(tenant, dialled string) (Emergency, bool)

@@ -24,7 +24,7 @@ type Snapshot struct {
 	// phones has the last phone that was asked for in each slot. A call asks for each of its two several times.
 	phones [1 << 10]atomic.Pointer[askedPhone]
 
-	ownRoutes, generalRoutes trunkUsers
+	ownTrunks, generalTrunks trunkUsers
 }
 
 type askedPhone struct {

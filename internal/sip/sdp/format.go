@@ -34,6 +34,9 @@ func (c Codec) encoding() (name, clock string) {
 }
 
 func (c Codec) named(name string) bool {
+	if c.Type <= lastStatic && c.Name != "" && (Codec{Type: c.Type}).named(name) {
+		return true // Ends spell static types in many ways.
+	}
 	own, _ := c.encoding()
 	return strings.EqualFold(own, name)
 }

@@ -1,0 +1,79 @@
+package privacy
+
+import (
+	"encoding/hex"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+)
+
+const (
+	// subscriberDigits is how many of a number's last digits stay the same, however it is written.
+	subscriberDigits = 7
+	// shortestSecret keeps a short extension or an initial from matching any text.
+	shortestSecret = 4
+)
+
+var (
+	anyAddress    = regexp.MustCompile(`(?i)\b(sips?|tel):`)
+	hiddenHistory = regexp.MustCompile(`(?i)[?&]privacy=history`) // RFC 7044 §10.1.1.
+)
+
+// Secrets are what a request's other headers must not show of the parties that it hides.
+type Secrets struct {
+	// addresses says that somebody is hidden, and any address may be that party's.
+	addresses bool
+	texts     []string
+}
+
+// SecretsOf returns those of a request. Its caller may be withheld although the request does not say so.
+func SecretsOf(req *sipgo.Request, withheld bool) (s Secrets) {
+	wish := Asked(req)
+	wish.Number, wish.Name = wish.Number || withheld, wish.Name || withheld
+	s.addresses = wish.Number || wish.Name || wish.History
+	for _, header := range []string{"From", "P-Asserted-Identity", "P-Preferred-Identity", "Remote-Party-ID", "Diversion"} {
+		for _, item := range sip.Items(strings.Join(sip.Values(req, header), ",")) {
+			name, uri, given := sip.NameAddress(item)
+			hides := wish
+			if header == "Diversion" {
+				hides.Number, hides.Name = wish.History, wish.History
+			}
+			if marked := Hidden(item); given && !Anonymous(uri) {
+				user := folded(sip.User(uri))
+				s.keep(hides.Number || marked, user[max(0, len(user)-subscriberDigits):])
+				s.keep(hides.Name || marked, folded(name))
+			}
+		}
+	}
+	return s
+}
+
+func (s *Secrets) keep(hidden bool, text string) {
+	if hidden && len(text) >= shortestSecret {
+		s.addresses = true
+		s.texts = append(s.texts, text, hex.EncodeToString([]byte(text))) // User-to-User is in hexadecimal (RFC 7433).
+	}
+}
+
+// ShownBy reports whether a header's value may show one of them.
+func (s Secrets) ShownBy(value string) bool {
+	if s.addresses && anyAddress.MatchString(value) || Hidden(value) || hiddenHistory.MatchString(value) {
+		return true
+	}
+	return slices.ContainsFunc(s.texts, func(text string) bool { return strings.Contains(folded(value), text) })
+}
+
+// folded keeps only letters, in lower case, and digits.
+func folded(text string) string {
+	return strings.Map(func(c rune) rune {
+		if unicode.IsLetter(c) || unicode.IsDigit(c) {
+			return unicode.ToLower(c)
+		}
+		return -1
+	}, text)
+}

@@ -22,6 +22,6 @@ The Contact chooses only the trunk. Taking its number too would let a routing se
 
 ## Passed headers
 
-They are stored with the caller's leg, not with the hunt, so that they reach whoever is rung after a menu, a transfer or a takeover. A phone's headers are kept only if a trunk of its first route lists them, which leaves other calls' saves as they were.
+They are stored with the caller's leg, not with the hunt, so that they reach whoever is rung after a menu, a transfer or a takeover. A phone's headers were at first kept only if a trunk of its first route listed them, which [lost them on the way](bugs/trunks-pass-headers-lost-on-the-way.md).
 
 PATCH folded every key to lower case, and the page split its paths at dots. Both would have changed the names in `headers` and `weights`, the first maps in the directory.

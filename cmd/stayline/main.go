@@ -8,9 +8,12 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"stayline/internal/base/version"
 )
@@ -80,6 +83,9 @@ func execute(ctx context.Context) int {
 func noteStart(cmd *cobra.Command, started *bool) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if err := refuseEmpty(cmd, args); err != nil {
+				return err
+			}
 			*started = true
 			return run(cmd, args)
 		}
@@ -91,4 +97,22 @@ func noteStart(cmd *cobra.Command, started *bool) {
 	for _, child := range cmd.Commands() {
 		noteStart(child, started)
 	}
+}
+
+// refuseEmpty is for a script whose variable is not set. An empty value would pass for none, and so select everything.
+func refuseEmpty(cmd *cobra.Command, args []string) (err error) {
+	blank := func(text string) bool { return strings.TrimSpace(text) == "" }
+	if i := slices.IndexFunc(args, blank); i >= 0 {
+		err = fmt.Errorf("argument %d is empty", i+1)
+	}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		if list, is := flag.Value.(pflag.SliceValue); is {
+			values = list.GetSlice()
+		}
+		if flag.Value.Type() != "func" && (len(values) == 0 || slices.ContainsFunc(values, blank)) { // A function checks its own.
+			err = fmt.Errorf("--%s is empty; give it a value, or leave it out", flag.Name)
+		}
+	})
+	return err
 }

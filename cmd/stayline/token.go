@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -19,9 +18,6 @@ func init() {
 	var scopes []string
 	create := clusterCommand(token, &cobra.Command{Use: "create NAME", Short: "Print a new token, which is shown only once", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
-			if cmd.Flags().Changed("scope") && len(scopes) == 0 { // As with a variable that is not set. The token would reach everything.
-				return badInput(errors.New("--scope names no scope"))
-			}
 			grant.Name = args[0]
 			for _, scope := range scopes {
 				grant.Scopes = append(grant.Scopes, api.Scope(scope))

@@ -96,6 +96,10 @@ func TestIssuingATokenWithScopes(t *testing.T) {
 		{issue, `{"name":"x","scopes":[]}`, 422, "names no scope"},
 		{issue, `{"name":"x","scopes":["metrics"],"tenant":"acme"}`, 422, "cover every tenant"},
 		{issue, `{"name":"x","scopes":["write"],"read_only":true}`, 422, "read-only"},
+		{issue, `{"name":"x","scopes":["read","listen"],"read_only":true}`, 422, "read-only"},
+		{issue, `{"name":"x","tenant":""}`, 422, "token for everything"},
+		{issue, `{"name":"x","tenant":null}`, 422, "token for everything"},
+		{issue, `{"name":"x","scopes":null}`, 422, "token for everything"},
 		{issue, wall, 200, `"read_only":true`},
 		{"GET /v1/tokens", "", 200, `"scopes":["wallboard"]`},
 	})

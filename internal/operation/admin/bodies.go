@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"stayline/internal/operation/admin/api"
@@ -38,6 +39,13 @@ func decodeBody(data []byte, into any) error {
 		return body.File.NoteGiven(func(given *directory.GivenFile) error {
 			return json.Unmarshal(data, &struct{ File *directory.GivenFile }{given})
 		})
+	case *api.Grant:
+		var given struct{ Tenant, Scopes json.RawMessage }
+		err := json.Unmarshal(data, &given)
+		if given.Tenant != nil && body.Tenant == "" || given.Scopes != nil && body.Scopes == nil {
+			return errors.New("an empty tenant or a null list of scopes would give a token for everything; give a value, or leave the field out")
+		}
+		return err
 	case *directory.Tenant:
 		var given directory.GivenFields
 		err := json.Unmarshal(data, &given)

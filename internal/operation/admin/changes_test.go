@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"strings"
 	"testing"
 
 	"stayline/internal/operation/admin/api"
@@ -107,5 +108,18 @@ func TestATenantCannotTellAnothersNumberFromAFreeOne(t *testing.T) {
 	client, _ := h.issue(api.Grant{Name: "portal", Tenant: "acme"})
 	for _, number := range []string{"+12025550200", "+12025550300"} {
 		h.expect(client, "hush", []exchange{{"PUT /v1/numbers/" + number, `{"destination":"100"}`, 404, "no tenant"}})
+	}
+}
+
+func TestAnEmptyOrDoubledParameterIsRefused(t *testing.T) {
+	h := newHarness(t)
+	for target, status := range map[string]int{
+		"GET /v1/records?tenant=": 400, "GET /v1/records.csv?month=": 400, "GET /v1/phones?tenant": 400, "DELETE /v1/routes/+1?tenant=": 400,
+		"POST /v1/drain?site=&rack=a": 400, "GET /v1/phones?tenant=acme&tenant=other": 400, "GET /v1/phones?tenant=acme&tenant=acme&cursor=": 200,
+	} {
+		method, path, _ := strings.Cut(target, " ")
+		if err := h.client.Do(t.Context(), api.Request{Method: method, Path: path + "#"}, nil); statusOf(err) != status {
+			t.Errorf("%s: %v", target, err)
+		}
 	}
 }

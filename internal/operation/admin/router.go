@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/level"
 	"stayline/internal/base/limit"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
@@ -131,15 +133,23 @@ func register[In, Out any](r router, route route, operation func(context.Context
 	})
 }
 
-// checkQuery refuses what the library would take for a parameter that was left out: one that does not decode, or a switch with no value.
+// checkQuery refuses what the library would take for a parameter that was left out: one that does not decode or has no value.
+// It also refuses one that has two values.
 func checkQuery(call huma.Context) error {
 	query, err := url.ParseQuery(call.URL().RawQuery)
 	if err != nil {
 		return errors.New("the query is malformed; write % as %25, and ; as %3B")
 	}
+	request, _ := humago.Unwrap(call)
 	for _, parameter := range call.Operation().Parameters {
-		if parameter.Schema.Type == huma.TypeBoolean && query.Has(parameter.Name) && query.Get(parameter.Name) == "" {
+		switch values := slices.Compact(query[parameter.Name]); {
+		case len(values) > 1:
+			return fmt.Errorf("%s is given twice", parameter.Name)
+		case len(values) == 0 || values[0] != "" || parameter.Name == "cursor":
+		case parameter.Schema.Type == huma.TypeBoolean:
 			return fmt.Errorf("%s needs the value true or false", parameter.Name)
+		case api.LevelOf(request) >= level.Five: // An earlier `stayline` sends every filter.
+			return fmt.Errorf("%s is empty; give it a value, or leave it out", parameter.Name)
 		}
 	}
 	return nil

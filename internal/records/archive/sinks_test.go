@@ -428,6 +428,48 @@ func TestADatabaseThatIsTooSlowForAWholeBatchGetsItInParts(t *testing.T) {
 	}
 }
 
+func TestRowsThatTheSynchronousStandbyLacksAreNotDelivered(t *testing.T) {
+	server := newPostgres(t)
+	postgres, err := sink.NewPostgres(server.url())
+	nettest.Must(t, err)
+	defer postgres.Close()
+	storetest.Eventually(t, "the table is made", func() bool { return postgres.Deliver(t.Context(), []records.Record{record(0)}) == nil })
+	conn, err := pgx.Connect(t.Context(), server.url())
+	nettest.Must(t, err)
+	defer func() { _ = conn.Close(context.Background()) }()
+	needStandby := func(names string) {
+		_, err := conn.Exec(t.Context(), `ALTER SYSTEM SET synchronous_standby_names = '`+names+`'`)
+		nettest.Must(t, err)
+		_, err = conn.Exec(t.Context(), `SELECT pg_reload_conf()`)
+		nettest.Must(t, err)
+	}
+	// deliver gives up once the server says that the commit waits, and reports whether the record counts as delivered.
+	deliver := func(i int) (delivered bool) {
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan error, 1)
+		go func() { done <- postgres.Deliver(ctx, []records.Record{record(i)}) }()
+		storetest.Eventually(t, "the commit ends or waits", func() bool {
+			var waiting int
+			return len(done) > 0 || conn.QueryRow(t.Context(), `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'`).Scan(&waiting) == nil && waiting > 0
+		})
+		cancel()
+		return <-done == nil
+	}
+	needStandby("absent")
+	last := 0
+	storetest.Eventually(t, "a commit waits for the standby", func() bool { last++; return !deliver(last) })
+	storetest.Eventually(t, "its row is on the primary alone", func() bool {
+		var rows int
+		_, _ = conn.Exec(t.Context(), `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'`)
+		return conn.QueryRow(t.Context(), `SELECT count(*) FROM stayline_records WHERE id = $1`, string(record(last).ID)).Scan(&rows) == nil && rows == 1
+	})
+	if deliver(last) {
+		t.Error("the repeat was taken for a delivery")
+	}
+	needStandby("")
+	storetest.Eventually(t, "the row is delivered once no standby is needed", func() bool { return deliver(last) })
+}
+
 // choosy takes nothing, and notes the sizes of the full batches.
 type choosy struct {
 	first, longest atomic.Int64

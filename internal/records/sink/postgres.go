@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
@@ -45,6 +46,9 @@ CREATE TABLE IF NOT EXISTS stayline_records (
 	doubt_ms    bigint GENERATED ALWAYS AS (coalesce((record->>'doubt_ms')::bigint, 0)) STORED
 );
 CREATE INDEX IF NOT EXISTS stayline_records_by_tenant ON stayline_records (tenant, ended_at)`
+
+	// With synchronous_commit off, the server would confirm rows that its own crash then loses.
+	commitForGood = `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`
 
 	insertRecords = `
 INSERT INTO stayline_records
@@ -154,10 +158,20 @@ func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
 	}
 	// A batch is one transaction, which commits without another word from us. So a sender that dies leaves no row locked.
 	var statements pgx.Batch
-	// With synchronous_commit off, the server would confirm rows that its own crash then loses.
-	statements.Queue(`SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`)
-	statements.Queue(insertRecords, withoutNUL.Replace(string(text)))
-	return p.conn.SendBatch(ctx, &statements).Close()
+	statements.Queue(commitForGood)
+	var repeated bool
+	statements.Queue(insertRecords, withoutNUL.Replace(string(text))).Exec(func(done pgconn.CommandTag) error {
+		repeated = done.RowsAffected() == 0 && len(batch) > 0
+		return nil
+	})
+	if err := p.conn.SendBatch(ctx, &statements).Close(); err != nil || !repeated {
+		return err
+	}
+	// The rows may be those of a commit that was never confirmed, and a transaction that writes nothing waits for no standby.
+	var barrier pgx.Batch
+	barrier.Queue(commitForGood)
+	barrier.Queue(`SELECT pg_logical_emit_message(true, 'stayline', '') WHERE current_setting('synchronous_standby_names') <> ''`)
+	return p.conn.SendBatch(ctx, &barrier).Close()
 }
 
 func (p *Postgres) connect(ctx context.Context) (err error) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -159,7 +160,7 @@ func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 type Request struct {
 	Method string // GET, if empty.
 	Path   string
-	Query  url.Values
+	Query  url.Values // An empty value is left out.
 	Body   any
 	// Key goes with each copy of the request, so that a node can tell that another has carried it out.
 	Key string
@@ -204,7 +205,9 @@ func (c *Client) Stream(ctx context.Context, request Request, read func(io.Reade
 }
 
 func (c *Client) send(ctx context.Context, address string, request Request, body []byte, read func(io.Reader) error) error {
-	target := "https://" + address + request.Path + "?" + request.Query.Encode()
+	query := maps.Clone(request.Query)
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return slices.Equal(values, []string{""}) })
+	target := "https://" + address + request.Path + "?" + query.Encode()
 	outgoing, err := http.NewRequestWithContext(ctx, request.Method, target, bytes.NewReader(body))
 	if err != nil {
 		return err

@@ -183,7 +183,6 @@ const (
 // DrainPlace begins to drain the servers of a site or rack, and returns their names. Drain then waits for each.
 func (c *Client) DrainPlace(ctx context.Context, site, rack string) ([]ident.NodeName, error) {
 	query := url.Values{"site": {site}, "rack": {rack}}
-	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
 	servers, err := Fetch[Page[ident.NodeName]](ctx, c, Request{Method: http.MethodPost, Path: "/v1/drain", Query: query})
 	return servers.Items, err
 }

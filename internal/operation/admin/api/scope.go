@@ -47,6 +47,8 @@ func (g Grant) Checked() (Grant, error) {
 		return g, errors.New("the list of scopes names no scope")
 	case g.ReadOnly && g.Has(ScopeWrite):
 		return g, errors.New("a read-only token cannot have the scope write")
+	case g.ReadOnly && g.Has(ScopeListen):
+		return g, errors.New("a read-only token cannot have the scope listen; the scopes read and listen alone change nothing either")
 	case g.Tenant != "" && g.Has(ScopeMetrics):
 		return g, errors.New("a tenant's token cannot have the scope metrics, since they cover every tenant")
 	}

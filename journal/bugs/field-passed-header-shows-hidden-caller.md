@@ -1,0 +1,12 @@
+# A passed header showed a hidden caller
+
+**Found by** a model that tested the product as carriers and phones use it, and had written none of the code.
+
+**How it showed.** With Remote-Party-ID in `pass_headers`, a phone got an anonymous From, and beside it the caller's number and name.
+
+**Cause.** Listed headers were copied whatever the caller had asked.
+
+**Fix.** If a request hides anybody, a value is dropped when it has any SIP or tel address, the last seven digits of a hidden number or a hidden name, in any punctuation and case or in hexadecimal. A value that is itself marked private is always dropped.
+Refusing known headers in the setting would miss a carrier's own, such as X-Billing. Dropping every header of a hidden caller would lose a contact centre's case numbers. A number in some other encoding still passes, since nothing tells it from such data.
+
+**Test.** `TestNoPassedHeaderShowsAHiddenParty`. The script is `test/repro/field-passed-header-shows-hidden-caller`.

@@ -111,7 +111,9 @@ func TestACarrierThatRefusesEveryOfferGetsNoneTwice(t *testing.T) {
 	for _, listed := range [][]string{nil, {"pcmu"}, {"pcmu", "pcma"}, {"g722", "opus"}, {"g729"}} {
 		for _, number := range []string{outside, "911"} {
 			scripted(t, func(w *world) {
-				w.provision(func(f *directory.File) { f.Trunks[0].Codecs, f.Emergency[0].Trunks = listed, []string{"first", "second"} })
+				w.provision(func(f *directory.File) {
+					f.Trunks[0].Codecs, f.Emergency[0].Trunks = listed, []string{"first", "second"}
+				})
 				first, second := w.carrier("first"), w.carrier("second")
 				first.OnCall = func(c *calltest.Call) { c.Refuse(488, "") }
 				a := w.phone("100").Dial(number)

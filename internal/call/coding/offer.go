@@ -68,7 +68,9 @@ func LateOffer(far *session.Session, caller Callee, farListed bool) sdp.Codecs {
 }
 
 // listsNone reports whether the end's trunk has a list, and none of the codecs is on it.
-func (c Callee) listsNone(codecs sdp.Codecs) bool { return len(c.Listed) > 0 && !codecs.HasNamed(c.Listed) }
+func (c Callee) listsNone(codecs sdp.Codecs) bool {
+	return len(c.Listed) > 0 && !codecs.HasNamed(c.Listed)
+}
 
 // Bars reports whether the end's trunk rules out all the wanted codecs, and a mixer could convert to them from those in use.
 func (c Callee) Bars(inUse, wanted sdp.Codecs) bool {

@@ -90,6 +90,7 @@ type call struct {
 	judged talkers
 	// orphaned is the time between the loss of the last owner and this one's first step.
 	orphaned Outage
+	cut      cut
 	// referredAt is the arrival of a REFER that the last step accepted.
 	referredAt  time.Time
 	departures  departures

@@ -87,14 +87,15 @@ func (s faults) adopted(e Adopted) {
 	}
 	s.Offered = false
 	s.prolongAlarms()
+	if ringsOn && !e.Planned && o.To.Sub(o.From) > callerWaits { // Before the repair repeats any INVITE.
+		s.askWhoWaits()
+	}
 	for _, l := range s.Legs {
 		s.On(l).Route().FindDevice()
 		s.On(l).Recovery().Repair(!e.Planned && !e.isLocal(l))
 	}
 	if !ringsOn {
 		s.end(routing.ServerLost, s.Now)
-	} else if !e.Planned && o.To.Sub(o.From) > callerWaits {
-		s.askWhoWaits()
 	}
 	transfers(s).askJoin()
 }
@@ -219,14 +220,8 @@ func (s faults) goOn(e Resumed) {
 		}
 	}
 	forgotten := s.Now.Sub(e.Since) > callerWaits
-	rings := isProceeding
-	if s.Epoch > 1 { // No save has a callee's response.
-		rings = isInvited
-	}
-	if forgotten && !s.answered() && !s.mayOutlast(rings) {
-		s.end(routing.ServerLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
-	} else if forgotten {
-		s.askWhoWaits()
+	if forgotten {
+		s.outlastCaller()
 	}
 	transfers(s).askJoin()
 	for _, l := range s.Legs {
@@ -234,6 +229,19 @@ func (s faults) goOn(e Resumed) {
 			s.Reports = append(s.Reports, l.Audio.Anchor) // Its reports may have been lost.
 		}
 		s.On(l).Recovery().Resume(forgotten && s.Now.Sub(s.env.SentAt) > liveness.LongOutage)
+	}
+}
+
+// outlastCaller is for a fault so long that the transactions of an unanswered call's ends may have run out.
+func (s faults) outlastCaller() {
+	rings := isProceeding
+	if s.Epoch > 1 { // No save has a callee's response.
+		rings = isInvited
+	}
+	if !s.answered() && !s.mayOutlast(rings) {
+		s.end(routing.ServerLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
+	} else {
+		s.askWhoWaits()
 	}
 }
 

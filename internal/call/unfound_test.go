@@ -22,7 +22,7 @@ func TestACallWhoseEndIsNeverFoundIsClearedUnbilled(t *testing.T) {
 			w.wait(6 * time.Second)
 			spec, _ := w.anchorOf(a)
 			expect(w, "audio from elsewhere", spec.Translated != media.Untranslated, true)
-			w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Unfound: 5 * time.Second}})
+			w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Unfound: 5 * time.Second, Listened: 5 * time.Second}})
 			if w.wait(time.Second); c.stays {
 				expect(w, "the call", a.State, calltest.Up)
 				return

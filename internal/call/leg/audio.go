@@ -110,7 +110,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 	s.NoteIf(r.Heard && s.Unconfirmed(), Learnt) // An heir would know of no other sign from it.
 	a.DTLS.take(s, r.Handshake)
 	a.reportTrial(s, &r)
-	a.giveUpUnfound(s, r.Unfound)
+	a.giveUpUnfound(s, min(r.Unfound, r.Listened))
 }
 
 // settle asks for a phone's anchor at its own server, and for a carrier's at the owner.

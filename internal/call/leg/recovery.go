@@ -249,6 +249,13 @@ func (s Recovery) Sent(at time.Time) {
 	}
 }
 
+// WaitOutCut is RestartTimers while nothing reaches the end. The wait between an INVITE's copies would else double without limit.
+func (s Recovery) WaitOutCut() {
+	if s.RestartTimers(); s.Out != nil && !s.Out.Next.IsZero() {
+		s.Out.Interval, s.Out.Next = min(s.Out.Interval, txn.T2/2), txn.Earliest(s.Out.Next, s.Now.Add(txn.T2))
+	}
+}
+
 // RestartTimers gives what is in flight its full time again, since the wait so far was no fault of the end's.
 func (s Recovery) RestartTimers() {
 	restart := func(t *txn.Timer) {

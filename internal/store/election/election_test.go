@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"stayline/internal/base/nettest"
@@ -44,6 +46,18 @@ func TestTheFileSuppliesOnlyAVoteThatTheLogLacks(t *testing.T) {
 			t.Errorf("the damaged file %x holds %v", data, missing)
 		}
 	}
+}
+
+func TestAVoteNeedsNoFreeDescriptor(t *testing.T) {
+	if !nettest.Rerun(t, func(*exec.Cmd) {}) { // The limit is the process's.
+		return
+	}
+	file, err := OpenVoteFile(t.TempDir())
+	nettest.Must(t, err)
+	var usual unix.Rlimit
+	nettest.Must(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &usual))
+	nettest.Must(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: usual.Max}))
+	nettest.Must(t, errors.Join(file.Save(5, 7), unix.Setrlimit(unix.RLIMIT_NOFILE, &usual), file.Close()))
 }
 
 type votes func() error

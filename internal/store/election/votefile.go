@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/durable"
+	"stayline/internal/base/rawconn"
 )
 
 // vote is a member's choice in one term.
@@ -29,25 +30,33 @@ func (v vote) encode() []byte {
 //
 //	| term (8) | candidate (8) | CRC-32 of these (4) |
 type VoteFile struct {
-	path  string
+	// file stays open, since a member that cannot vote for want of a descriptor must stop, and may be the majority's last.
+	file  *os.File
 	found vote
 }
 
 // OpenVoteFile reads the file in a log's folder, and makes it if need be. One that is damaged holds no vote. The disk is
 // then an old one, which the proof at a member's start allows for.
 func OpenVoteFile(dir string) (*VoteFile, error) {
-	f := &VoteFile{path: filepath.Join(dir, "vote")}
-	data, err := os.ReadFile(f.path)
+	f, path := &VoteFile{}, filepath.Join(dir, "vote")
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return f, durable.WriteFile(f.path, vote{}.encode(), 0o600)
+		err = durable.WriteFile(path, vote{}.encode(), 0o600)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if len(data) == voteSize {
 		if v := (vote{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}); string(v.encode()) == string(data) {
 			f.found = v
 		}
 	}
+	f.file, err = os.OpenFile(path, os.O_WRONLY, 0)
 	return f, err
 }
+
+// Close makes any later Save fail.
+func (f *VoteFile) Close() error { return f.file.Close() }
 
 // Missing returns the log's state with the vote that the file held, or nil if the log has that already.
 // The caller must save it before Raft starts.
@@ -61,10 +70,10 @@ func (f *VoteFile) Missing(logged *raftpb.HardState) *raftpb.HardState {
 
 // Save returns once the vote is on the disk.
 func (f *VoteFile) Save(term, candidate uint64) error {
-	file, err := os.OpenFile(f.path, os.O_WRONLY, 0)
+	raw, err := f.file.SyscallConn()
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(vote{term, candidate}.encode())
-	return errors.Join(err, unix.Fdatasync(int(file.Fd())), file.Close())
+	_, err = f.file.WriteAt(vote{term, candidate}.encode(), 0)
+	return errors.Join(err, rawconn.Control(raw, unix.Fdatasync))
 }

@@ -84,6 +84,7 @@ func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	r.files = append(r.files, votes)
 	logger, releaseReaders := holdReaders(r.failure.logger(m.log))
 	defer releaseReaders()
 	settings := m.settings(plan, logger)

@@ -34,8 +34,9 @@ type Log struct {
 	// Found is what it held when it was opened, with what Vote and GoOnAlone have added.
 	Found Contents
 
-	dir string
-	wal *wal.WAL
+	dir   string
+	wal   *wal.WAL
+	votes *election.VoteFile // Nil until OpenVoteFile.
 }
 
 // Contents is all that Raft needs of a disk.
@@ -217,6 +218,7 @@ func (l *Log) OpenVoteFile() (*election.VoteFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.votes = votes
 	if state := votes.Missing(l.Found.State); state != nil {
 		l.Found.State, err = state, l.Save(state, nil)
 	}
@@ -252,4 +254,9 @@ func (l *Log) Purge(index uint64) {
 }
 
 // Close frees the disk.
-func (l *Log) Close() error { return l.wal.Close() }
+func (l *Log) Close() error {
+	if l.votes != nil {
+		_ = l.votes.Close() // Each vote has been synced.
+	}
+	return l.wal.Close()
+}

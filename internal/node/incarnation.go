@@ -108,7 +108,9 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry c
 	}()
 	defer panics.Exit()
 
-	in.gate = gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, Until: &n.page.Until, OnMended: onGateMended, Log: n.log})
+	if in.gate = n.awaitGate(ctx); ctx.Err() != nil {
+		return in, nil
+	}
 	err := in.openMover()
 	if err != nil {
 		return nil, err

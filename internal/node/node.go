@@ -71,6 +71,7 @@ type node struct {
 	pushes       push.Sender
 
 	joined    bool             // It has had an incarnation.
+	gated     bool             // It began with the kernel's gate.
 	landmarks health.Landmarks // On the loop of each incarnation in turn.
 	flaps     holder.Flaps     // Likewise.
 

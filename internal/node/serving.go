@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"stayline/internal/base/clock"
@@ -11,7 +10,6 @@ import (
 	"stayline/internal/base/panics"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/bgp"
-	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/operation/trial"
 )
@@ -28,20 +26,6 @@ const (
 	lingerTime = 500 * time.Millisecond
 	pollEvery  = 50 * time.Millisecond
 )
-
-func (n *node) checkGate() error {
-	keeper := gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, Log: n.log})
-	defer keeper.Close()
-	missing := keeper.Unavailable()
-	switch {
-	case missing == nil:
-	case n.cfg.KernelGate == config.GateRequired:
-		return fmt.Errorf("the kernel cannot enforce the lease: %w; grant CAP_NET_ADMIN, or set kernel_gate: optional to run without it", missing)
-	default:
-		n.log.Warn("running without the kernel's gate: a process that freezes just before a send may send once after its lease", "reason", missing)
-	}
-	return nil
-}
 
 // tryKernel only logs what it finds: a server that lacks one of these still carries calls, and an upgrade must not stop it.
 func (n *node) tryKernel(ctx context.Context) {

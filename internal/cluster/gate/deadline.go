@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"errors"
 	"sort"
 	"time"
 
@@ -72,18 +73,29 @@ func (k *kernel) allow(d *deadline, wall time.Duration, now clock.Boot, span tim
 	began, offset := clock.BootNow(), wall-time.Duration(now)
 	stepped := (offset - d.offset).Abs() > slot
 	d.offset = offset
-	if current := wall &^ (slot - 1); stepped || d.nextSlot < current {
+	current, last := wall&^(slot-1), (wall+span)&^(slot-1)-slot
+	if stepped || d.nextSlot < current {
 		d.nextSlot = current
 	}
-	last := (wall+span)&^(slot-1) - slot
-	// The last slot is sent even if it is there, for the sake of the timeout.
-	for start := min(d.nextSlot, last); start <= last; start += slot {
-		// The kernel counts whole ticks from the last one.
-		left := span - clock.BootNow().Sub(began) + sinceTick()
-		if err := k.send(renewal(d.mark, start, timeoutWithin(left))); err != nil {
-			return err
+	addFrom := func(first time.Duration) error {
+		// The last slot is sent even if it is there, for the sake of the timeout.
+		for start := min(first, last); start <= last; start += slot {
+			// The kernel counts whole ticks from the last one.
+			left := span - clock.BootNow().Sub(began) + sinceTick()
+			if err := k.send(renewal(d.mark, start, timeoutWithin(left))); err != nil {
+				return err
+			}
+			d.nextSlot = max(d.nextSlot, start+slot)
 		}
-		d.nextSlot = max(d.nextSlot, start+slot)
+		return nil
 	}
-	return nil
+	first := d.nextSlot
+	if err := addFrom(first); err != nil || first == current {
+		return err
+	}
+	// Another process may have made a flushed table again, without the earlier slots.
+	if err := k.send(inquiry(d.mark, min(first, last)-slot)); !errors.Is(err, errUnheeded) {
+		return err
+	}
+	return addFrom(current)
 }

@@ -93,14 +93,14 @@ func (k *kernel) cover(links []link) (mended bool, err error) {
 
 var errLost = errors.New("the gate's table has lost something")
 
-// findLoss checks that the chains have rules, and the addresses their guards. Each renewal checks the rules for notices.
+// findLoss checks that the chains have their rules, and the addresses their guards. Each renewal checks the rules for notices.
 func (k *kernel) findLoss() error {
 	chains := []*nftables.Chain{k.v4.acks.chain, k.v6.acks.chain, {Table: k.table, Name: gateChain}, {Table: k.table, Name: loansChain}}
 	for _, l := range k.links {
 		chains = append(chains, &nftables.Chain{Table: k.table, Name: l.chain()})
 	}
 	for _, chain := range chains {
-		if rules, err := k.conn.GetRules(chain.Table, chain); len(rules) == 0 { // A table that is gone has none.
+		if rules, err := k.conn.GetRules(chain.Table, chain); !isWhole(rules) { // A table that is gone has none.
 			return cmp.Or(err, errLost)
 		}
 	}

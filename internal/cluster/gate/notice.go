@@ -45,6 +45,13 @@ func renewal(mark []byte, slotStart, timeout time.Duration) *notice {
 	return newNotice(renewalKind(timeout), mark, nil, binary.NativeEndian.AppendUint64(nil, uint64(slotStart)))
 }
 
+// inquiry is heeded only if the mark has the slot.
+func inquiry(mark []byte, slotStart time.Duration) *notice {
+	return newNotice(inquiryKind, mark, nil, binary.NativeEndian.AppendUint64(nil, uint64(slotStart)))
+}
+
+const inquiryKind = 1 << 15 // No timeout is as long.
+
 func renewalKind(timeout time.Duration) uint32 { return uint32(timeout.Milliseconds()) }
 
 // borrowing puts what a mark sends from the address under a loan's deadline too.
@@ -60,7 +67,10 @@ func (r ruleset) heedNotices(conn *nftables.Conn) {
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: markBytes(uint32(noticePriority))},
 		&expr.Verdict{Kind: expr.VerdictAccept},
-	}}
+	}, onNotice(inquiryKind,
+		loadField(register, markAt, 4), loadField(nextRegister, subjectAt, 8),
+		&expr.Lookup{SourceRegister: register, SetName: r.slots.Name, SetID: r.slots.ID}),
+	}
 	for _, timeout := range timeouts {
 		rules = append(rules, onNotice(renewalKind(timeout),
 			loadField(register, markAt, 4), loadField(nextRegister, subjectAt, 8), update(r.slots, 0, timeout+slotLinger),

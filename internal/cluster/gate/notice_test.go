@@ -2,6 +2,7 @@ package gate
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net"
 	"net/netip"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
@@ -132,5 +134,40 @@ func TestANetlinkErrorIsNoFlush(t *testing.T) {
 	flushFirewall(t)
 	if mended, err := k.cover(k.links); !mended || err != nil {
 		t.Errorf("after a flush: mended %v, error %v", mended, err)
+	}
+}
+
+func TestARenewalReopensAGateWhoseTableAnotherProcessHasMended(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	k := newKeeper(t)
+	s, e := marked(t, k), NewExtender(k.Key(), "", new(atomic.Int64))
+	for range 2 {
+		_, err := e.Extend(clock.BootNow().Add(furthest))
+		nettest.Must(t, err)
+		s.expect(true, "after a renewal")
+		flushFirewall(t)
+		nettest.Must(t, newKernel(newMark(), "").reinstall())
+	}
+}
+
+func TestASingleRuleThatIsRemovedOrAddedIsMended(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	k := newKernel(newMark(), "")
+	nettest.Must(t, k.reinstall())
+	rules, err := k.conn.GetRules(k.table, &nftables.Chain{Name: gateChain})
+	nettest.Must(t, err)
+	for _, change := range []string{
+		fmt.Sprint("delete rule netdev stayline gate handle ", rules[len(rules)-1].Handle), "insert rule netdev stayline gate accept",
+	} {
+		nettest.NFT(t, change)
+		for _, want := range []bool{true, false} {
+			if mended, err := k.cover(k.links); mended != want || err != nil {
+				t.Errorf("after %q: mended %v, want %v; error %v", change, mended, want, err)
+			}
+		}
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
+	"github.com/google/nftables/userdata"
 	"golang.org/x/sys/unix"
 )
 
@@ -124,9 +126,22 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 func fill(conn *nftables.Conn, chain *nftables.Chain, rules ...[]expr.Any) *nftables.Chain {
 	conn.FlushChain(conn.AddChain(chain))
 	for _, rule := range rules {
-		conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: rule})
+		conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: rule, UserData: oneOf(len(rules))})
 	}
 	return chain
+}
+
+// oneOf is the comment of each rule, by which a chain shows that it has lost or gained one.
+func oneOf(rules int) []byte {
+	return userdata.AppendString(nil, userdata.TypeComment, "one of "+strconv.Itoa(rules))
+}
+
+// isWhole goes by the rules that have a comment, since a node of an earlier release may have made the chain.
+func isWhole(rules []*nftables.Rule) bool {
+	miscounts := func(rule *nftables.Rule) bool {
+		return len(rule.UserData) > 0 && !slices.Equal(rule.UserData, oneOf(len(rules)))
+	}
+	return len(rules) > 0 && !slices.ContainsFunc(rules, miscounts)
 }
 
 func (r ruleset) acceptLeased() []expr.Any {

@@ -13,6 +13,9 @@ const (
 	// promptReports bounds an anchor's reports between sweeps, against an end whose every packet is news. An SRTP sender
 	// paces its own.
 	promptReports = 4
+	// lapsedTime is how long a port rests that was reserved and got no Install. Its call may only be waiting for the ledger, so
+	// it goes to another only if no other is free.
+	lapsedTime = time.Hour
 )
 
 // keepHouse makes the reports, and frees what has expired.
@@ -70,13 +73,16 @@ func (r *Relay) gives(ip netip.Addr) bool {
 func (r *Relay) expire(a *anchor, now time.Duration) state {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
+	switch _, unclaimed := r.view.Servers[a.spec.Owner]; { // A lost server is listed until its calls have been claimed.
 	case r.anchors.Get(a.at) != a:
+	case a.state == reserved && now > a.expires:
+		r.remove(a)
+		a.expires = now + lapsedTime
 	case a.state != installed:
 		if now > a.expires && (a.state != released || !r.gives(a.at.Addr())) {
 			r.discard(a)
 		}
-	case !r.view.Fenced(a.spec.Owner):
+	case unclaimed || !r.view.Fenced(a.spec.Owner):
 		a.expires = now + reserveTime
 	case now > a.expires:
 		r.remove(a)

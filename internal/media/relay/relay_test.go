@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"
@@ -278,12 +280,38 @@ func TestAnchorOutlivesItsOwnersFenceForATime(t *testing.T) {
 			x.expire(anchor, x.now())
 		}
 	}
+	age(2 * reserveTime) // Nobody can claim its calls while the ledger stands still.
+	a.reaches(b)
+	s.change(func(v *cluster.View) { delete(v.Servers, owner.config.Incarnation) })
 	age(reserveTime / 2)
 	a.reaches(b)
 	age(reserveTime)
 	a.misses(b)
 	if err := x.Install(media.Spec{Anchor: b.spec.Anchor, Call: "other"}); !errors.Is(err, media.ErrTaken) {
 		t.Errorf("the live owner's anchor was removed too: %v", err)
+	}
+}
+
+func TestAPromisedPortOutlastsAStallOfTheLedger(t *testing.T) {
+	x := newSite(t).server(func(c *Config) { c.Media.FirstPort, c.Media.LastPort = 20000, 20399 })
+	promise := func(name string) (specs []media.Spec) {
+		for i := range 40 {
+			id := ident.CallID(fmt.Sprint(name, i))
+			specs = append(specs, media.Spec{Anchor: must(x.Allocate(x.ip, id)), Call: id, Epoch: 1, Owner: 1})
+		}
+		return specs
+	}
+	waiting := promise("waiting")
+	for range 5 {
+		for anchor := range x.anchors.All() {
+			x.Relay.mu.Lock()
+			anchor.expires -= reserveTime + time.Second
+			x.Relay.mu.Unlock()
+			x.expire(anchor, x.now())
+		}
+	}
+	for _, spec := range append(promise("later"), waiting...) {
+		check(t, x.Install(spec))
 	}
 }
 

@@ -139,10 +139,10 @@ func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
 	}
 	if message.ToOwner != nil && message.ToOwner.SIP != nil {
 		_ = message.ToOwner.SIP.Parse() // To spare the loop, which reports a failure.
-		offer(in.loop, "peer", messageBacklog, func() { panics.Contain(panics.Message, in.log, func() { in.server.FromPeer(from, message) }) })
+		offer(in.loop, "peer", message.Room(messageBacklog), func() { panics.Contain(panics.Message, in.log, func() { in.server.FromPeer(from, message) }) })
 		return
 	}
-	offer(in.loop, "peer", messageBacklog, func() { in.server.FromPeer(from, message) })
+	offer(in.loop, "peer", message.Room(messageBacklog), func() { in.server.FromPeer(from, message) })
 }
 
 func (in *incarnation) onGap(to ident.Incarnation) {

@@ -151,6 +151,7 @@ func (r *Router) unanswered(k kept) bool {
 // that, so a request that has had no answer is also given to a third server.
 func (r *Router) Detour() {
 	r.forgetKept()
+	clear(r.floods)
 	r.dueAt = r.Now().Add(DetourAfter)
 	var stuck []kept
 	for i := len(r.kept) - 1; i >= 0 && !r.kept[i].checked; i-- {

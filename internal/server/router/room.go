@@ -3,7 +3,9 @@ package router
 import (
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/sip"
 )
 
 const (
@@ -26,4 +28,29 @@ func RoomFor(message peer.ToOwner) int {
 		return maxUnrepeated
 	}
 	return maxRepeated
+}
+
+// floods counts the requests that each end has had passed on to other servers since the last Detour.
+type floods map[floodKey]int
+
+type floodKey struct {
+	call ident.CallID
+	flow sip.Flow
+}
+
+// admit reports whether a message may be passed on. More of one end's requests than its call has room for would only fill
+// the link, ahead of other calls' messages.
+func (f floods) admit(message peer.ToOwner) bool {
+	if message.SIP == nil || message.Hops > 0 {
+		return true
+	}
+	if request, _ := message.SIP.Message.(*sipgo.Request); request == nil || request.CSeq() == nil {
+		return true
+	}
+	key := floodKey{message.Call, message.SIP.Flow}
+	if f[key] >= RoomFor(message) {
+		return false
+	}
+	f[key]++
+	return true
 }

@@ -27,8 +27,8 @@ const (
 	// maxInLookups bounds the messages in all lookups together, and maxNewInLookups those of them that are new calls.
 	maxInLookups, maxNewInLookups = 1 << 17, 1 << 13
 	// A call between owners is looked up again and again until it is claimed. Its messages wait, and none gets 481.
-	lookupRetry = 25 * time.Millisecond
-	lookupTries = int(txn.Timeout / lookupRetry)
+	// The reads slow down, to a quarter of the wait so far, since a late claim means that the ledger is busy.
+	lookupRetry, slowestLookup = 25 * time.Millisecond, 500 * time.Millisecond
 )
 
 // Store finds calls in the store.
@@ -71,11 +71,12 @@ type Router struct {
 	replaying
 	arrivals arrivals
 	byeDates byeDates
+	floods   floods
 }
 
 type lookup struct {
 	waiting []peer.ToOwner
-	tries   int // Counted, since one read may wait for the whole of an outage.
+	waited  time.Duration // Between its reads, since one read may wait for the whole of an outage.
 	// strangers has the flow of each message that counts in its source's share, until the call is found to exist.
 	strangers []sip.Flow
 	exists    bool
@@ -83,7 +84,7 @@ type lookup struct {
 
 // New returns a Router that holds no message.
 func New(cfg Config) *Router {
-	return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}, arrivals: newArrivals(), byeDates: newByeDates()}
+	return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}, arrivals: newArrivals(), byeDates: newByeDates(), floods: floods{}}
 }
 
 // Forwarded handles what another server took for this one's.
@@ -154,6 +155,10 @@ func (r *Router) Route(message peer.ToOwner) {
 func (r *Router) Tell(owner ident.Incarnation, message peer.ToOwner) {
 	if owner == r.Self {
 		r.Route(message)
+		return
+	}
+	if !r.floods.admit(message) {
+		part.Dropped.WithLabelValues("call").Inc()
 		return
 	}
 	// A link may have dropped the first copy and not said so yet. The call dates a hang-up or an answer by the one that it gets first.
@@ -244,17 +249,21 @@ func (r *Router) readHead(id ident.CallID, l *lookup) {
 		case err == nil && head.Owner != r.Self && r.View.Live(head.Owner):
 			r.Routes.Learn(id, head.Owner, head.Epoch)
 			r.endLookup(id, func(message peer.ToOwner) { r.Tell(head.Owner, message) })
-		case l.tries >= lookupTries:
+		case l.waited >= txn.Timeout && (err != nil || !r.awaitsHeir(head)):
 			r.endLookup(id, r.undelivered)
 		default:
-			if l.tries++; err == nil {
+			wait := min(max(lookupRetry, l.waited/4), slowestLookup)
+			if l.waited += wait; err == nil {
 				l.exists = true
 				r.freeShares(l)
 			}
-			r.Loop.After(lookupRetry, func() { r.readHead(id, l) })
+			r.Loop.After(wait, func() { r.readHead(id, l) })
 		}
 	})
 }
+
+// awaitsHeir reports whether the call's owner is lost, and its calls are still being claimed.
+func (r *Router) awaitsHeir(head cluster.Head) bool { return r.View.Servers[head.Owner].Fenced }
 
 // undelivered gives up a message whose owner could not be found.
 func (r *Router) undelivered(message peer.ToOwner) {

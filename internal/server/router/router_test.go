@@ -26,6 +26,7 @@ type rig struct {
 	head      cluster.Head
 	runs      bool
 	delivered int
+	reads     int
 	sentTo    []ident.Incarnation
 	suspended time.Time
 }
@@ -45,6 +46,7 @@ func newRig() *rig {
 }
 
 func (r *rig) Find(_ ident.CallID, done func(cluster.Head, error)) {
+	r.reads++
 	r.loop.Post(func() { done(r.head, nil) })
 }
 func (*rig) Takers(ident.CallID, func([]ident.CallID, error)) {}
@@ -60,9 +62,37 @@ func TestAMessageWaitsForTheCallsNextOwner(t *testing.T) {
 		t.Fatalf("it went to %v", r.sentTo)
 	}
 	r.head = cluster.Head{Owner: heir, Epoch: 2}
-	r.loop.Advance(lookupRetry)
+	r.loop.Advance(time.Second / 4)
 	if r.Route(hangUp); !slices.Equal(r.sentTo, []ident.Incarnation{heir, heir}) {
 		t.Errorf("it and the next went to %v", r.sentTo)
+	}
+}
+
+func TestAMessageWaitsForALateClaimWithoutBurdeningTheLedger(t *testing.T) {
+	r := newRig()
+	r.Route(hangUp)
+	r.loop.Advance(time.Minute)
+	r.runs = true
+	if r.Arrived("call"); r.delivered != 1 || r.reads > 150 {
+		t.Errorf("the call got %d messages, after %d reads", r.delivered, r.reads)
+	}
+}
+
+func TestAnEndsFloodIsNotPassedOnButItsByeIs(t *testing.T) {
+	r := newRig()
+	r.Routes.Learn("call", heir, 2)
+	route := func(method sipgo.RequestMethod) {
+		request := sipgo.NewRequest(method, sipgo.Uri{Host: "call"})
+		request.AppendHeader(&sipgo.CSeqHeader{SeqNo: 1, MethodName: method})
+		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: request, Flow: sip.Flow{Transport: sip.UDP}, At: r.Now()}})
+	}
+	for range 10000 {
+		route(sipgo.OPTIONS)
+	}
+	route(sipgo.BYE)
+	r.Detour()
+	if route(sipgo.OPTIONS); len(r.sentTo) != maxRepeated+2 {
+		t.Errorf("%d messages were passed on", len(r.sentTo))
 	}
 }
 

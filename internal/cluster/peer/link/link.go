@@ -31,8 +31,8 @@ import (
 )
 
 const (
-	// maxQueued bounds what waits for one peer; past it, new messages are dropped. The last server's
-	// share of a whole provider's calls fits.
+	// maxQueued bounds what waits for one peer, as peer.Message.Room says. The last server's share of a whole provider's
+	// calls fits.
 	maxQueued  = 1 << 16
 	maxFrame   = 1 << 18
 	usualFrame = 4 << 10
@@ -234,12 +234,17 @@ type outbox struct {
 	mu     sync.Mutex
 	frames []byte
 	count  int
+	// overflowed says that a message which nobody repeats has found no room.
+	overflowed atomic.Bool
 }
 
 func (o *outbox) add(message peer.Message) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.count >= maxQueued {
+	if room := message.Room(maxQueued); o.count >= room {
+		if room > maxQueued {
+			o.overflowed.Store(true)
+		}
 		return false
 	}
 	o.frames, o.count = appendFrame(o.frames, message), o.count+1
@@ -381,6 +386,9 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 				dropped.Add(float64(count))
 				return err
 			}
+		}
+		if count < maxQueued && o.overflowed.Swap(false) { // A replay would only have met the full queue.
+			o.link.cfg.OnGap(o.to.Incarnation)
 		}
 	}
 }

@@ -103,6 +103,32 @@ func TestMessagesArriveInOrderAndNonePassesAShutGate(t *testing.T) {
 	receiver.expect(t, count+1)
 }
 
+func TestAFullLinkReportsWhatItDroppedAsAGap(t *testing.T) {
+	secret := keys.NewSecret()
+	one, two := cluster.Server{Incarnation: 1, Endpoint: endpoint(t)}, cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}
+	receiver := start(t, secret, two)
+	sender := start(t, secret, one, two)
+	sender.send(2, 0)
+	receiver.expect(t, 0)
+	for ticket := range uint64(500_000) { // The receiver takes none yet.
+		sender.send(2, ticket)
+	}
+	for timeout := time.After(30 * time.Second); ; {
+		select {
+		case <-receiver.got:
+		case <-sender.gaps:
+			go func() { // The receiver cannot close while it waits for room.
+				for range receiver.got {
+					continue
+				}
+			}()
+			return
+		case <-timeout:
+			t.Fatal("no gap was reported")
+		}
+	}
+}
+
 func TestOnlyTheNamedIncarnationOfTheSameClusterIsReached(t *testing.T) {
 	secret := keys.NewSecret()
 	successor := cluster.Server{Incarnation: 5, Endpoint: endpoint(t)}

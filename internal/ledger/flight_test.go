@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -29,5 +30,17 @@ func TestACommandWaitsLittleForTheBatchesThatAreOnTheirWayToAnotherSite(t *testi
 		if now-sentAt > most || log.batches > maxInFlight {
 			t.Fatalf("after %v, %d batches are in flight, and the last left at %v", now, log.batches, sentAt)
 		}
+	}
+}
+
+// The log would refuse its batch, and the next one's number would show a gap, for which the writer is fenced.
+func TestACommandThatIsTooLargeIsRefusedWithoutABatch(t *testing.T) {
+	log := &farLog{}
+	s := NewSession(t.Context(), SessionConfig{Log: log, Self: 1, Run: 1, Uptime: func() time.Duration { return 0 }})
+	var refusal error
+	Submit(s, Usual, &Save{Writes: []Write{{Record: make([]byte, replica.MaxBytes)}}}, func(_ Saved, err error) { refusal = err })
+	Submit(s, Usual, &Fence{Server: 2}, func(Fenced, error) {})
+	if !errors.Is(refusal, replica.ErrTooLarge) || log.batches != 1 {
+		t.Errorf("it got %v, and %d batches were sent", refusal, log.batches)
 	}
 }

@@ -24,6 +24,7 @@ const (
 	lateAfter = 2 * time.Millisecond
 	// maxWaiting bounds the ordinary requests of a lane that have not been sent. Past it they get store.ErrBusy.
 	maxWaiting = 1 << 16
+	headerRoom = 64
 )
 
 // Priority is how urgent a request is. Only equally urgent commands apply in the order submitted.
@@ -152,7 +153,16 @@ func (l *lane) push(request coded, done receiver) {
 		l.unsent, l.spare = append(l.unsent, batch{data: l.spare}), nil
 	}
 	b := &l.unsent[len(l.unsent)-1]
-	b.data, b.receivers = appendRequest(b.data, request), append(b.receivers, done)
+	data := appendRequest(b.data, request)
+	if len(data) > replica.MaxBytes-headerRoom { // The log would refuse the batch, and the gap in their numbers fence the server.
+		if len(b.receivers) == 0 {
+			l.unsent = l.unsent[:len(l.unsent)-1]
+		}
+		l.mu.Unlock()
+		done(nil, replica.ErrTooLarge)
+		return
+	}
+	b.data, b.receivers = data, append(b.receivers, done)
 	l.waiting++
 	l.mu.Unlock()
 	l.flush()
@@ -195,8 +205,7 @@ func (l *lane) send() {
 }
 
 func withHeader(h header, requests []byte) []byte {
-	const room = 64
-	c := coder{data: make([]byte, 0, room+len(requests))}
+	c := coder{data: make([]byte, 0, headerRoom+len(requests))}
 	h.code(&c)
 	return append(c.data, requests...)
 }

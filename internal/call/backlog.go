@@ -12,6 +12,16 @@ func (c *call) Acknowledge(env *Env, e Received) []Message {
 	return s.Messages
 }
 
+func (c *call) Reauthenticate(env *Env, e Received) []Message {
+	l := c.legOf(e.Message)
+	if l == nil || l.State != leg.Up || c.unmade != nil || !c.referredAt.IsZero() { // Those steps may yet be undone.
+		return nil
+	}
+	s := c.newStep(env)
+	s.On(l).Inbox().Reauthenticate(leg.Received(e))
+	return s.Messages
+}
+
 func (c *call) Settled() bool {
 	changing := func(l *leg.Leg) bool { return l.State != leg.Up || l.Unconfirmed() || len(l.Replies.Owed) > 0 }
 	return c.answered() && !c.Ended && c.Transfer == nil && c.unmade == nil && c.referredAt.IsZero() && c.Script == nil && c.findLeg(changing) == nil

@@ -311,6 +311,9 @@ type Machine interface {
 	Revoke(message Received) bool
 	// Acknowledge returns the ACK for a message that waits for its step, if that ACK needs no save. It changes nothing.
 	Acknowledge(env *Env, message Received) []Message
+	// Reauthenticate repeats a re-INVITE with credentials, if the message, which waits for its step, is a challenge to that.
+	// That needs no save either.
+	Reauthenticate(env *Env, message Received) []Message
 	// Settled reports whether every end is in the call and none is about to leave it. No bill or transfer then depends on when
 	// the last step's messages leave, so the next step may come first.
 	Settled() bool

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +64,54 @@ func TestAFailedReinviteClearsNoEndWhoseReportsStillWait(t *testing.T) {
 	expect(w, "the caller's state", a.State, calltest.Up)
 	a.HangUp()
 	w.clears(a, b)
+}
+
+func TestNoRequestIsRepeatedWhileItsAnswerMayWait(t *testing.T) {
+	w := newWorld(t, none, -1)
+	carrier := w.carrier("first")
+	a, b := w.connect(w.phone("100"), outside, carrier)
+	for _, request := range []struct {
+		method sipgo.RequestMethod
+		cause  func()
+	}{{sipgo.INVITE, func() { w.crash(gap) }}, {sipgo.BYE, func() { a.HangUp() }}} {
+		sent := len(carrier.Requests(request.method)) + 1
+		answer := w.intercept(carrier, func() {
+			request.cause()
+			w.await("the request", func() bool { return len(carrier.Requests(request.method)) == sent })
+		})
+		before := strings.Count(w.log.String(), "+12125550100 <- "+string(request.method))
+		w.stall(3 * time.Second)
+		w.feed(w.calls()[0], answer)
+		w.wait(time.Second)
+		expect(w, "the copies of the "+string(request.method), strings.Count(w.log.String(), "+12125550100 <- "+string(request.method))-before, 0)
+	}
+	w.clears(a, b)
+}
+
+func TestAChallengeThatWaitsForItsStepIsAnsweredOnce(t *testing.T) {
+	w := newWorld(t, none, -1)
+	carrier := w.carrier("first")
+	a, b := w.connect(w.phone("100"), outside, carrier)
+	carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+		if req.IsInvite() && req.GetHeader("Authorization") == nil {
+			return sipgo.StatusUnauthorized, "WWW-Authenticate: Digest realm=\"first\", nonce=\"n\"\r\n"
+		}
+		return 0, ""
+	}
+	before := len(carrier.Requests(sipgo.INVITE))
+	challenge := w.intercept(carrier, func() {
+		w.crash(gap)
+		w.await("the re-INVITE", func() bool { return len(carrier.Requests(sipgo.INVITE)) > before })
+	})
+	h := w.calls()[0]
+	for range 2 {
+		w.apply([]*hosted{h}, call.Effects{Send: h.machine.Reauthenticate(w.env(), challenge)})
+	}
+	w.wait(100 * time.Millisecond)
+	expect(w, "the accepted re-INVITEs", b.Reinvites, 1)
+	w.feed(h, challenge)
+	w.talks(a, b)
+	expect(w, "the re-INVITEs", len(carrier.Requests(sipgo.INVITE))-before, 2)
 }
 
 func TestOwnerThatDiesAfterTheEndIsNoTakeover(t *testing.T) {

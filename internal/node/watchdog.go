@@ -12,7 +12,7 @@ import (
 	"stayline/internal/base/panics"
 )
 
-// A loop hangs when one function keeps it for hungLooks looks. One that is behind, however far, still finishes some.
+// A loop hangs when it makes no progress for hungLooks looks. One that is behind, however far, still finishes functions or their parts.
 // Looks are counted and not time, so that a stall of the whole process counts once.
 const (
 	lookEvery = 100 * time.Millisecond

@@ -40,6 +40,21 @@ func TestALoopThatIsFarBehindDoesNotHang(t *testing.T) {
 	})
 }
 
+func TestALongFunctionThatMakesProgressDoesNotHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if asked, err := watched(t, func(l *loop.Real) {
+			l.Post(func() {
+				for range 20 {
+					time.Sleep(2500 * time.Millisecond)
+					l.Progress()
+				}
+			})
+		}); asked > 0 || err != nil {
+			t.Errorf("it asked %d times, and ended with %v", asked, err)
+		}
+	})
+}
+
 func TestAHungServerGoesOnUntilAnotherFencesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		never := make(chan struct{})

@@ -149,7 +149,8 @@ func TestSlowSavesTakeNothingFromARingTime(t *testing.T) {
 		s.mustRing(caller, s.bob)
 		s.slowDisks(800 * time.Millisecond)
 		last := s.mustRing(caller, s.carol)
-		if s.await(patience, last.Over); last.End.Ended.Sub(last.Invited) < time.Second+s.world.store.saveTime {
+		const jitter = time.Millisecond // The INVITE's way between servers may take longer than the CANCEL's.
+		if s.await(patience, last.Over); last.End.Ended.Sub(last.Invited) < time.Second+s.world.store.saveTime-jitter {
 			s.broken("%v rang for %v, with the save of its CANCEL", last, last.End.Ended.Sub(last.Invited))
 		}
 	})

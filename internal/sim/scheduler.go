@@ -88,6 +88,9 @@ func (t *thread) After(d time.Duration, f func()) func() {
 // Behind is true for every other millisecond, so that each story meets both ways of stepping its calls.
 func (t *thread) Behind() bool { return t.scheduler.now/time.Millisecond%2 == 1 }
 
+func (*thread) Lag() time.Duration { return 0 }
+func (*thread) Progress()          {}
+
 func (t *thread) Each(n int, f func(i int)) {
 	for i := range n {
 		f(i)

@@ -3,6 +3,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,10 @@ type Loop interface {
 	Behind() bool
 	// Each calls f for 0 to n-1, perhaps on several cores at once, and returns when all have. It is called on the loop.
 	Each(n int, f func(i int))
+	// Lag returns at most how long anything that was posted has waited so far. It is called on the loop.
+	Lag() time.Duration
+	// Progress says that a function with much to do has finished a part of it, and so does not hang.
+	Progress()
 }
 
 // Real is a Loop on the machine's clock.
@@ -44,9 +49,14 @@ type Real struct {
 	turns           *Turns // Nil for a loop that always runs at once.
 	timers          timers
 	// running numbers the function that the loop is in, and is 0 while it is idle. seen and looks are Look's.
-	running atomic.Uint64
-	seen    uint64
-	looks   int
+	running, parts atomic.Uint64
+	seen           [2]uint64
+	looks          int
+
+	// All that was posted before doneUntil has run. The present batch was taken at takenAt, and its timers begin at firstTimer.
+	// The times are those of the timers' clock, and zero while the loop is idle.
+	doneUntil, takenAt time.Duration
+	firstTimer         int
 
 	crew      crew
 	batchSize int
@@ -96,11 +106,22 @@ func (l *Real) Offer(f func(), limit int) bool {
 // After implements Loop.
 func (l *Real) After(d time.Duration, f func()) func() { return l.timers.add(d, f) }
 
-// Look returns how many earlier looks found the loop in the function that it is in now. It is for one goroutine.
+// Lag implements Loop.
+func (l *Real) Lag() time.Duration {
+	if l.doneUntil == 0 {
+		return 0
+	}
+	return l.timers.now() - l.doneUntil
+}
+
+// Progress implements Loop.
+func (l *Real) Progress() { l.parts.Add(1) }
+
+// Look returns how many earlier looks found the loop where it is now. It is for one goroutine.
 func (l *Real) Look() int {
-	running := l.running.Load()
-	if l.looks++; running == 0 || running != l.seen {
-		l.seen, l.looks = running, 0
+	at := [2]uint64{l.running.Load(), l.parts.Load()}
+	if l.looks++; at[0] == 0 || at != l.seen {
+		l.seen, l.looks = at, 0
 	}
 	return l.looks
 }
@@ -118,6 +139,7 @@ func (l *Real) Run(ctx context.Context) {
 		}
 		l.turns.end()
 		l.running.Store(0)
+		l.doneUntil, l.takenAt = 0, 0
 	}
 	l.timers.drop()
 	l.waiting.Close()
@@ -155,7 +177,9 @@ func (l *Real) await(ctx context.Context) {
 // take puts a timer after all that was posted before it was due, such as the answer that it waits for.
 func (l *Real) take(spare []func()) []func() {
 	now := l.timers.now()
-	return l.timers.appendDue(l.waiting.Take(spare), now)
+	posted := l.waiting.Take(spare)
+	l.doneUntil, l.takenAt, l.firstTimer = cmp.Or(l.takenAt, now), now, len(posted)
+	return l.timers.appendDue(posted, now)
 }
 
 func (l *Real) runBatch(ctx context.Context, batch []func()) {
@@ -164,6 +188,9 @@ func (l *Real) runBatch(ctx context.Context, batch []func()) {
 	for i, f := range batch {
 		if behind && i%followEvery == 0 {
 			l.escort.Follow()
+		}
+		if i == l.firstTimer {
+			l.doneUntil = l.takenAt
 		}
 		select {
 		case <-l.urgent.Ready():

@@ -22,6 +22,21 @@ func (c *credentials) answer(s Side, res *sipgo.Response, uri string, body []byt
 	return true
 }
 
+// Reauthenticate answers a challenge to our re-INVITE ahead of its step, which then finds it outdated. The offer has been sent
+// before, and an heir's CSeq is higher in any case. No other request of the leg's may be waiting for the save.
+func (s Inbox) Reauthenticate(e Received) {
+	res, _ := e.Message.(*sipgo.Response)
+	out := s.Out
+	if res == nil || res.StatusCode != sipgo.StatusUnauthorized && res.StatusCode != sipgo.StatusProxyAuthRequired ||
+		out == nil || out.first() || out.replacing() || !out.Matches(res) || res.CallID().Value() != s.CallID || s.Queue.inFlight() {
+		return
+	}
+	trial := out.Credentials.Challenges.Carried()
+	if trial.Taken = out.Credentials.Challenges.Taken; s.TrunkOf(s.Leg).Username != "" && trial.Take(res, true) {
+		out.response(s.Side, res, e.Flow)
+	}
+}
+
 // anticipate answers the leg's last challenge before it is made again (RFC 3261 §22.3).
 func (c *credentials) anticipate(s Side, request auth.Request) {
 	c.Challenges = s.challenges.Carried()

@@ -26,9 +26,16 @@ func (s Side) Tick() {
 	}
 	txn.Expired(&s.trailsUntil, s.Now)
 	s.In.tick(s)
-	s.Out.tick(s)
-	s.Queue.tick(s)
-	s.Unwanted.tick(s)
+	// A request's answer may be among the events that wait. Each copy would bring another, and so keep a late call late.
+	if !s.putsOff(s.Out.deadline()) {
+		s.Out.tick(s)
+	}
+	if !s.putsOff(s.Queue.deadline()) {
+		s.Queue.tick(s)
+	}
+	if !s.putsOff(s.Unwanted.deadline()) {
+		s.Unwanted.tick(s)
+	}
 	s.Presence().tickSession()
 	s.Route().tick()
 	s.offers().tick()

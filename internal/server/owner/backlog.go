@@ -17,7 +17,8 @@ const (
 	ackPatience = 10 * time.Second
 )
 
-// AcknowledgeOverdue must be called often. It sends the ACKs that a slow store holds up, and that need no save.
+// AcknowledgeOverdue must be called often. It sends the ACKs and the answers to challenges that a slow store holds up, and that
+// need no save.
 func (o *Owner) AcknowledgeOverdue() {
 	if o.Outages.Suspended() {
 		return
@@ -32,7 +33,13 @@ func (o *Owner) AcknowledgeOverdue() {
 	slices.SortFunc(waiting, byID)
 	for _, c := range waiting {
 		for _, event := range c.queue {
-			if received, is := event.(call.Received); is && received.At.After(c.acknowledged) && !received.At.After(due) {
+			received, is := event.(call.Received)
+			if is && c.heir == 0 && c.joining == nil && !c.unstarted() {
+				for _, message := range c.machine.Reauthenticate(o.env(c), received) {
+					o.sendToEnd(c, message)
+				}
+			}
+			if is && received.At.After(c.acknowledged) && !received.At.After(due) {
 				for _, ack := range c.machine.Acknowledge(o.env(c), received) {
 					o.send(c, ack)
 				}

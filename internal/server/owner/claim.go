@@ -72,6 +72,7 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 	}
 	o.Store.Claim(claims, func(outcomes []callstore.Claimed, err error) {
 		for i, b := range placed {
+			o.Loop.Progress()
 			o.endClaim(b.Was.ID)
 			if outcomes[i].Won {
 				o.adopt(calls[i], outcomes[i], claims[i].Owned, b)

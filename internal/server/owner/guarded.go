@@ -14,6 +14,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
+	"stayline/internal/store/replica"
 )
 
 // guarded is the only way into a call's code. A method that panics returns zero values, and marks the call as broken.
@@ -28,9 +29,13 @@ func (o *Owner) guard(c *hosted, machine call.Machine) { c.machine = &guarded{o,
 
 func (g *guarded) try(f func()) {
 	if c := g.call; panics.Contain(panics.Call, g.owner.Log, f, slog.String("call", string(c.id))) {
-		c.broken = true
-		g.owner.Loop.Post(func() { g.owner.run(c) })
+		g.breakDown()
 	}
+}
+
+func (g *guarded) breakDown() {
+	g.call.broken = true
+	g.owner.Loop.Post(func() { g.owner.run(g.call) })
 }
 
 func get[T any](g *guarded, f func() T) (result T) {
@@ -63,6 +68,10 @@ func (g *guarded) Acknowledge(env *call.Env, message call.Received) []call.Messa
 	return get(g, func() []call.Message { return g.machine.Acknowledge(env, message) })
 }
 
+func (g *guarded) Reauthenticate(env *call.Env, message call.Received) []call.Message {
+	return get(g, func() []call.Message { return g.machine.Reauthenticate(env, message) })
+}
+
 func (g *guarded) Claims(message sipgo.Message) bool {
 	return get(g, func() bool { return g.machine.Claims(message) })
 }
@@ -87,6 +96,15 @@ func (g *guarded) Summary() cluster.CallSummary { return get(g, g.machine.Summar
 func (g *guarded) Dialogs() []lamps.Dialog      { return get(g, g.machine.Dialogs) }
 func (g *guarded) Offer()                       { g.try(g.machine.Offer) }
 
+// maxValue is several times what a call stores that rings all the devices it may. Two such calls fit in one write.
+const maxValue = replica.MaxBytes / 4
+
+// Encode also takes a call for broken that its ends' headers have made too large to store.
 func (g *guarded) Encode(l level.Level) []byte {
-	return get(g, func() []byte { return g.machine.Encode(l) })
+	value := get(g, func() []byte { return g.machine.Encode(l) })
+	if len(value) > maxValue {
+		g.owner.Log.Error("a call is too large to store", "call", g.call.id, "bytes", len(value), "limit", maxValue)
+		g.breakDown()
+	}
+	return value
 }

@@ -116,6 +116,9 @@ func (o *Owner) flushTrace(c *hosted) {
 }
 
 func (o *Owner) feed(c *hosted, event call.Event) {
+	if _, tick := event.(call.Tick); tick && len(c.queue) > 0 { // Every step runs the timers.
+		return
+	}
 	if o.runs(c) {
 		if c.queue = append(c.queue, event); !c.admitted() {
 			c.keepEnding(event)

@@ -18,36 +18,64 @@ func (o *Owner) stepLater(c *hosted) {
 	}
 }
 
-// stepTogether takes the next step of each waiting call on several cores. A step changes only its own call, and the
-// loop does nothing else meanwhile. The effects are then carried out in order, as ever.
+// mostTogether bounds one turn of stepTogether, which nothing urgent can interrupt.
+const mostTogether = 256
+
+// stepTogether lets the calls that have waited longest work through their inboxes. With one event to a turn, a call would
+// fall further behind whenever turns came more slowly than its ends' messages.
 func (o *Owner) stepTogether() {
 	o.Outages.NoticeStall()
-	ready := o.ready
-	o.ready = nil
-	steps := o.together[:0]
-	o.together = nil
-	shared := &sharedPorts{Trunks: o.Trunks, random: o.Rand}
-	random := rand.New(shared)
+	n := min(len(o.ready), mostTogether)
+	ready := o.ready[:n]
+	if o.ready = o.ready[n:]; len(o.ready) > 0 {
+		o.Loop.Post(o.stepTogether)
+	}
+	for range stepsInARow {
+		if o.stepEach(ready) == 0 || !o.Loop.Behind() {
+			break
+		}
+	}
 	for _, c := range ready {
-		if c.listed = false; o.idle(c) && len(c.queue) > 0 {
+		c.listed = false
+		o.run(c)
+	}
+	clear(ready)
+}
+
+// stepEach takes the next step of each call on several cores, and returns how many had one. A step changes only its own
+// call, and the loop does nothing else meanwhile. The effects are then carried out in order, as ever.
+func (o *Owner) stepEach(calls []*hosted) int {
+	steps := o.together[:0]
+	shared := &sharedPorts{Trunks: o.Trunks, random: o.Rand}
+	random, lag := rand.New(shared), o.lag()
+	for _, c := range calls {
+		if o.idle(c) && len(c.queue) > 0 && !c.broken {
+			c.hurryAnswer()
 			next := pendingStep{step: step{call: c}, env: o.env(c)}
 			next.env.Rand, next.env.Trunks = random, shared
 			next.event = c.begin(next.env)
+			next.env.Backlog = max(next.env.Backlog, lag)
 			steps = append(steps, next)
 		}
 	}
 	o.Loop.Each(len(steps), func(i int) { steps[i].step = o.step(steps[i].call, steps[i].env, steps[i].event) })
 	for i := range steps {
+		o.Loop.Progress()
 		o.apply(steps[i].step)
-		o.run(steps[i].call)
 	}
-	if clear(steps); cap(steps) <= keptTogether {
-		o.together = steps
-	}
+	clear(steps)
+	o.together = steps
+	return len(steps)
 }
 
-// keptTogether bounds the room that stepTogether keeps. A takeover needs far more, once.
-const keptTogether = 512
+// lag returns at most how long a call's events may have waited for the loop, if that is enough to matter to its timers.
+func (o *Owner) lag() time.Duration {
+	const usual = 50 * time.Millisecond
+	if lag := o.Loop.Lag(); lag > usual {
+		return lag
+	}
+	return 0
+}
 
 // pendingStep is a step with what it is to be taken from.
 type pendingStep struct {

@@ -54,6 +54,12 @@ func (l *Loop) Advance(d time.Duration) {
 // Behind implements loop.Loop.
 func (*Loop) Behind() bool { return false }
 
+// Lag implements loop.Loop.
+func (*Loop) Lag() time.Duration { return 0 }
+
+// Progress implements loop.Loop.
+func (*Loop) Progress() {}
+
 // Each implements loop.Loop.
 func (*Loop) Each(n int, f func(i int)) {
 	for i := range n {

@@ -197,7 +197,7 @@ func (c *call) AnchorsIn(room []media.Spec) []media.Spec {
 	for _, l := range c.Legs {
 		if l.Audio.Anchor.IsValid() && (l.State != leg.Clearing || l.Described()) {
 			spec := l.Spec(c.far(l), c.Music)
-			spec.Translated = l.Translated(c.seeksHelp)
+			spec.Translated, spec.Absent = l.Translated(c.seeksHelp), l.Absent()
 			spec.Call, spec.Epoch = c.Record.ID, c.Epoch
 			if c.Transfer != nil && c.Transfer.Target == l.ID { // baresip drops a stream that follows only a few packets of another.
 				spec.Music = media.Music{}

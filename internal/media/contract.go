@@ -73,7 +73,14 @@ type Spec struct {
 	// Trunk is a carrier's, and Awaited says that it is in the call and should be sending.
 	Trunk   string `cbor:"230,keyasint,omitempty" level:"4"`
 	Awaited bool   `cbor:"231,keyasint,omitempty" level:"4"`
+
+	// Absent says that the end does not answer its signalling. It may have given the call up, and its port to another, so
+	// it is sent nothing once it has not been heard for AbsentAfter.
+	Absent bool `cbor:"240,keyasint,omitempty" level:"5"`
 }
+
+// AbsentAfter is twice the usual time between an end's RTCP reports.
+const AbsentAfter = 10 * time.Second
 
 // Translated says how readily a stream is taken for an end's although its signalling does not have that IP address, as behind
 // a NAT with several.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/inet"
+	"stayline/internal/call/liveness"
 	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/sdp"
@@ -25,10 +26,21 @@ func (l *Leg) Translated(emergency func() bool) media.Translated {
 	switch remote := &l.Session.Remote; {
 	case !remote.Known() || remote.WebRTC != nil:
 		return media.Untranslated
-	case emergency() || remote.Crypto.Suite != "" || l.sendsFromElsewhere():
+	case remote.Crypto.Suite != "", l.sendsFromElsewhere() && l.IsPhone() && remote.RTP.Addr() != l.Path.Flow.Remote.Addr():
 		return media.FromAnyPort
+	case !remote.Direction.Mirror().Receives() && !l.sendsFromElsewhere(): // No source can be that of an end which sends nothing.
+		return media.Untranslated
+	case emergency():
+		return media.FromAnyPort
+	case l.In.Unanswered(): // Many callers send nothing before the answer.
+		return media.Untranslated
 	}
 	return media.FromSamePort
+}
+
+// Absent reports whether the end is a phone that does not answer its signalling.
+func (l *Leg) Absent() bool {
+	return l.IsPhone() && l.State == Up && (l.Path.Lost() || l.Life.Touch() == liveness.Unresponsive)
 }
 
 // sendsFromElsewhere reports whether the end's audio has been found at an address that its signalling lacks.

@@ -41,6 +41,7 @@ type Latch struct {
 	carrier    bool
 	ice        bool // Its checks say where the end is, and its SDP does not.
 	asymmetric bool // The end may be listening where its SDP asks for audio, which is not at the source.
+	unproven   bool // The source is sent nothing.
 
 	changed time.Duration // When the source last stopped being final.
 	began   time.Duration // When its stream won the latch.
@@ -106,6 +107,7 @@ func (l *Latch) Expect(spec *media.Spec) {
 
 func (l *Latch) latch(source netip.AddrPort, s stream) {
 	l.source, l.stream = source, s
+	l.unproven = l.lacksEvidence()
 	l.asymmetric = l.carrier && source != l.remote || l.guarded && l.unnamed() && !l.mayBeTemporary(source.Addr())
 }
 
@@ -228,9 +230,13 @@ func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 	better, silent := l.fit(c.from)-l.fit(l.source), now-l.heard >= yieldTime
 	switch named := l.names(c.from.Addr()); {
 	case l.source.IsValid() && named != l.names(l.source.Addr()) && !l.ice:
-		return named
+		return named || c.stream.steady() && l.mayHaveRestartedAt(c.from)
+	case !named && !l.source.IsValid() && !l.vetting.wary && l.isQuietEnd(c.from, now):
+		return true
 	case !named && !c.stream.steady():
 		return false
+	case !named && l.source.IsValid() && l.nearness(c.from) > l.nearness(l.source) && better >= 0:
+		return true // Whatever lies nearer than an address of the end's pool is in that pool too.
 	case !l.source.IsValid():
 		return c.stream.steady() || !l.vetting.wary || c.from == l.remote
 	case better > 0 && (l.carrier || l.source == l.outgoing):
@@ -240,7 +246,7 @@ func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 	case l.vetting.doubts(now):
 		return better >= 0
 	case c.from == l.displaced:
-		return true
+		return named || l.nearness(c.from) >= l.nearness(l.source)
 	case l.carrier:
 		leftOver := c.rival && better < 0 && (c.from == l.ousted || l.heard-l.began >= settleTime)
 		return silent && !leftOver
@@ -280,7 +286,7 @@ func (l *Latch) Source() (netip.AddrPort, uint32) { return l.source, l.stream.ss
 // Target returns where to send RTP or RTCP; unset if nowhere.
 func (l *Latch) Target(kind packet.Kind) netip.AddrPort {
 	source, asked := l.ports(kind)
-	if source.IsValid() {
+	if source.IsValid() && !l.unproven {
 		return *source
 	}
 	return l.ifPlausible(*asked)
@@ -294,7 +300,7 @@ func (l *Latch) SecondTarget(kind packet.Kind) netip.AddrPort {
 		return netip.AddrPort{}
 	}
 	source, asked := l.ports(kind)
-	if !source.IsValid() || *source == *asked {
+	if !source.IsValid() || *source == *asked || l.unproven {
 		return netip.AddrPort{}
 	}
 	return l.ifPlausible(*asked)

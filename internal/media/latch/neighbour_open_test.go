@@ -23,3 +23,14 @@ func TestANeighbourWhoStartsFirstGetsNoAudio(t *testing.T) {
 		t.Error("BUG: the call's audio goes to the neighbour")
 	}
 }
+
+func TestAStrangerWhoKnowsThePortHearsNothing(t *testing.T) {
+	b, stranger := usually(t, natSpec), &sender{from: at("198.51.100.9:5000"), ssrc: 2}
+	for range 100 {
+		b.now += 20 * time.Millisecond
+		b.AdmitRTP(stranger.from, stranger.next(), false, b.now)
+	}
+	if b.Target(packet.IsRTP) == stranger.from {
+		t.Error("BUG: the phone's audio goes to the stranger")
+	}
+}

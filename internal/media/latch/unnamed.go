@@ -2,6 +2,7 @@ package latch
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/media"
@@ -13,6 +14,9 @@ import (
 
 // patience is how long a stream that has nothing in common with the SDP waits, so that an ordinary end speaks first.
 const patience = 400 * time.Millisecond
+
+// poolBits is how many leading bits the addresses of one NAT's pool have in common at least.
+const poolBits = 16
 
 // Considers reports whether the address could be the end's.
 func (l *Latch) Considers(from netip.AddrPort) bool {
@@ -33,9 +37,43 @@ func (l *Latch) hasSDPsPort(from netip.AddrPort) bool {
 func (l *Latch) mayClaim(from netip.AddrPort, p packet.RTP, now time.Duration) bool {
 	switch {
 	case l.source.IsValid() && !l.unnamed():
-		return l.stream.continuedBy(p) && now-l.heard >= yieldTime
+		if l.stream.continuedBy(p) {
+			return now-l.heard >= yieldTime
+		}
+		if !l.mayHaveRestartedAt(from) {
+			return false
+		}
 	case l.translated == media.FromAnyPort, l.hasSDPsPort(from), l.stream.continuedBy(p):
 		return true
 	}
 	return now-l.vetting.waiting.note(from, p, false, now).began >= patience
+}
+
+// nearness is how many leading bits an IPv4 address shares with the signalling's, or 0 if they cannot be of one pool.
+func (l *Latch) nearness(from netip.AddrPort) int {
+	for bits := 32; bits >= poolBits && l.signal.Is4(); bits-- {
+		if netip.PrefixFrom(l.signal, bits).Contains(from.Addr()) {
+			return bits
+		}
+	}
+	return 0
+}
+
+// mayHaveRestartedAt reports whether a phone has been silent at its named source since it resumed, and the address may be its pool's.
+func (l *Latch) mayHaveRestartedAt(from netip.AddrPort) bool {
+	return !l.carrier && !l.final && l.heard < l.changed && l.nearness(from) > 0
+}
+
+// isQuietEnd reports whether a source of the end's pool has waited out its patience with a stream too slow to be steady.
+func (l *Latch) isQuietEnd(from netip.AddrPort, now time.Duration) bool {
+	return l.nearness(from) > 0 && slices.ContainsFunc(l.vetting.waiting[:], func(c challenger) bool {
+		return c.from == from && c.stream.run > 1 && !c.stream.steady() && now-c.began >= patience
+	})
+}
+
+// lacksEvidence reports whether nothing speaks for an unnamed source, and the end can be reached without it. It is then heard,
+// as a gateway's second interface must be, but is sent nothing.
+func (l *Latch) lacksEvidence() bool {
+	reachable := l.ifPlausible(l.remote).IsValid() && (l.carrier || l.remote.Addr() == l.signal)
+	return reachable && l.translated == media.FromSamePort && l.unnamed() && l.nearness(l.source) == 0 && !l.hasSDPsPort(l.source)
 }

@@ -32,7 +32,11 @@ func TestPlainAudioFromAnUnshownAddressAndPortIsHeard(t *testing.T) {
 	for _, spec := range []media.Spec{natSpec, overIPv6, carrierSpec} {
 		usually(t, spec).takes(&sender{from: at("203.0.113.6:4000"), ssrc: 1})
 
-		b, phone := usually(t, spec), &sender{from: at("203.0.113.6:5000"), ssrc: 1}
+		pool := "203.0.113."
+		if spec.Carrier { // Its SDP reaches it, so only its own pool is sent anything.
+			pool = "198.51.101."
+		}
+		b, phone := usually(t, spec), &sender{from: at(pool + "6:5000"), ssrc: 1}
 		b.waits(phone)
 		b.hears(phone, 100, true)
 		spec.Translated = media.FromSamePort
@@ -41,7 +45,7 @@ func TestPlainAudioFromAnUnshownAddressAndPortIsHeard(t *testing.T) {
 			if target := holder.Target(packet.IsRTP); target != phone.from {
 				t.Fatalf("audio goes to %s", target)
 			}
-			holder.hears(&sender{from: at("203.0.113.7:6000"), ssrc: 1, sequence: phone.sequence}, 1, true) // The pool has remapped it.
+			holder.hears(&sender{from: at(pool + "7:6000"), ssrc: 1, sequence: phone.sequence}, 1, true) // The pool has remapped it.
 		}
 	}
 }
@@ -88,7 +92,7 @@ func TestAStreamIsFollowedToTheOtherUplinkOnlyOnceItHasStopped(t *testing.T) {
 func TestASilentEndGoesOnHearingBesideAnUnnamedSource(t *testing.T) {
 	spec := media.Spec{SignalIP: natSpec.SignalIP, Remote: at("203.0.113.5:4000")}
 	b := usually(t, spec)
-	if b.waits(&sender{from: at("198.51.100.9:5000"), ssrc: 2}); b.SecondTarget(packet.IsRTP) != spec.Remote {
+	if b.takes(&sender{from: at("198.51.100.9:4000"), ssrc: 2}); b.SecondTarget(packet.IsRTP) != spec.Remote {
 		t.Error("it gets no copy")
 	}
 }
@@ -110,5 +114,53 @@ func TestAFaxComesFromAnUnnamedSourceOnlyIfItsAudioDid(t *testing.T) {
 		if b.passes(pooled, training(0), b.now) == (audio.Addr() == natSpec.SignalIP) || !b.passes(named, training(0), b.now) || b.passes(pooled, training(1), b.now) {
 			t.Errorf("with audio from %s", audio)
 		}
+	}
+}
+
+func TestAStrangerIsSentNothingWhereTheSDPReachesTheEnd(t *testing.T) {
+	for _, spec := range []media.Spec{{SignalIP: natSpec.SignalIP, Remote: at("203.0.113.5:4000")}, carrierSpec} {
+		b, stranger := usually(t, spec), &sender{from: at("192.0.2.9:5555"), ssrc: 2}
+		for range 100 {
+			b.now += 20 * time.Millisecond
+			b.AdmitRTP(stranger.from, stranger.next(), false, b.now)
+		}
+		spec.Translated = media.FromSamePort
+		for _, holder := range []*bench{b.heir(spec, 0), b} {
+			if source, _ := holder.Source(); source != stranger.from || holder.Target(packet.IsRTP) != spec.Remote || holder.SecondTarget(packet.IsRTP).IsValid() {
+				t.Errorf("with the source %s, audio goes to %s and %s", source, holder.Target(packet.IsRTP), holder.SecondTarget(packet.IsRTP))
+			}
+		}
+	}
+}
+
+func TestAPooledPhoneThatStartsLateTakesItsAudioFromAStranger(t *testing.T) {
+	for _, from := range []string{"198.51.100.9:5000", "203.0.7.7:5000"} {
+		b, stranger, phone := usually(t, natSpec), &sender{from: at(from), ssrc: 2}, &sender{from: at("203.0.113.6:5000"), ssrc: 1}
+		for range 200 {
+			b.now += 20 * time.Millisecond
+			b.AdmitRTP(stranger.from, stranger.next(), false, b.now)
+		}
+		b.waits(phone)
+		b.hears(stranger, 500, false)
+		b.hears(phone, 1, true)
+	}
+}
+
+func TestAPhoneIsFollowedIntoItsPoolOnlyAfterAHold(t *testing.T) {
+	b, phone := usually(t, natSpec), &sender{from: at("203.0.113.5:30001"), ssrc: 1}
+	b.hears(phone, 100, true)
+	b.hears(&sender{from: at("203.0.113.7:5000"), ssrc: 4}, 100, false)
+	b.Loosen(b.now + time.Millisecond)
+	b.hears(&sender{from: at("198.51.100.9:5000"), ssrc: 2}, 100, false)
+	b.waits(&sender{from: at("203.0.113.6:5000"), ssrc: 3})
+	b.hears(phone, 1, true)
+}
+
+func TestAPooledPhoneIsFoundByItsComfortNoise(t *testing.T) {
+	for from, found := range map[string]bool{"203.0.113.6:5000": true, "198.51.100.9:5000": false} {
+		b, phone := usually(t, natSpec), &sender{from: at(from), ssrc: 1}
+		b.hears(phone, 1, false)
+		b.now += 2 * time.Second
+		b.hears(phone, 1, found)
 	}
 }

@@ -63,13 +63,21 @@ func (r *Relay) FreePercent(ip netip.Addr) int {
 	return free
 }
 
-// candidates yields some free anchors of the address's present share, then of the opposite one, which neither the last
-// holder nor the next prefers, then of the next holder's and of the last's, and then all that are free or resting.
+// shareOrder returns how far ahead of its own lie the shares that a holder uses, best first. The first two are none of the
+// last holder's first two, and the last is that holder's own. A fixed address comes home two epochs after it was lost.
+func shareOrder(fixed bool) [shares]int {
+	if fixed {
+		return [shares]int{0, 1, 3, 2}
+	}
+	return [shares]int{0, 2, 1, 3}
+}
+
+// candidates yields some free anchors of each share in turn, and then all that are free or resting.
 func (r *Relay) candidates(ip netip.Addr) iter.Seq[netip.AddrPort] {
 	first, count := firstAnchor(r.config.Media), anchorsIn(r.config.Media)
 	return func(yield func(netip.AddrPort) bool) {
 		size, share := count/shares, int(r.view.Addresses[ip].Epoch%shares)
-		for _, ahead := range [shares]int{0, 2, 1, 3} {
+		for _, ahead := range shareOrder(r.view.Addresses[ip].Fixed) {
 			low, taken := first+2*((share+ahead)%shares)*size, r.taken[ip]
 			if !r.taken.anyIdle(ip, low, low+2*size) {
 				continue

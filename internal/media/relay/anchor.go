@@ -64,6 +64,7 @@ type anchor struct {
 	flowing   bool          // By its last report.
 	firstAt   time.Duration // When the first packet came to it after it was reopened.
 	unfoundAt time.Duration // Since when audio for its end has had nowhere to go.
+	absentAt  time.Duration // Since when its Spec has said Absent.
 
 	permit     permit
 	allowance  allowance
@@ -91,6 +92,7 @@ type orders struct {
 	deaf      bool // The end gets none of its peer's RTP.
 	holds     bool // The peer gets none of the end's.
 	unsaved   bool
+	absent    bool
 	direct    bool
 	carrier   bool
 	fax       bool
@@ -100,7 +102,7 @@ type orders struct {
 func ordersOf(spec *media.Spec) orders {
 	return orders{
 		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, direct: spec.Direct, carrier: spec.Carrier, fax: spec.Fax,
-		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote || spec.WebRTC.On(),
+		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, absent: spec.Absent, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote || spec.WebRTC.On(),
 	}
 }
 
@@ -141,6 +143,9 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, nam
 	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch || spec.Owner != old.Owner
 	if spec.Awaited != old.Awaited || a.state != installed {
 		a.awaited.since, a.awaited.silenced, a.receipts = now, 0, receipts{}
+	}
+	if !old.Absent {
+		a.absentAt = now
 	}
 	a.followMix(spec)
 	a.state, a.spec, a.orders = installed, *spec, ordersOf(spec)

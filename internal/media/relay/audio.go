@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 
+	"stayline/internal/media"
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"
 	"stayline/internal/media/stream"
@@ -173,7 +174,7 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 		}
 		return false
 	}
-	if a.lacksKeys() || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
+	if a.lacksKeys() || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) || a.orders.absent && w.now-max(a.heard, a.absentAt) >= media.AbsentAfter {
 		return false
 	}
 	if kind == packet.IsRTCP {

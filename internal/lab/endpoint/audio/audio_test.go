@@ -209,3 +209,22 @@ func BenchmarkEngine(b *testing.B) {
 	b.ReportMetric(float64(after.AudioLate.Microseconds())/1000, "ms-late")
 	b.ReportMetric(float64(after.Drops), "drops")
 }
+
+func TestAPortThatIsFreedJustBeforeItsTurnRests(t *testing.T) {
+	e, err := Start(Config{Log: func(trace.Event) {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	host := NewHost(netip.MustParseAddr("127.0.0.1"))
+	streams := make([]*Stream, PortsPerAddress)
+	for i := range streams {
+		streams[i], _ = e.Open(host, Owner{})
+	}
+	streams[5].Close()
+	time.Sleep(time.Millisecond)
+	streams[0].Close()
+	if next, err := e.Open(host, Owner{}); err != nil || next.port != streams[5].port {
+		t.Errorf("the port that was freed last was given out: %v", err)
+	}
+}

@@ -91,6 +91,7 @@ type port struct {
 	mu      sync.Mutex // Also guards these streams.
 	streams map[[16]byte]*Stream
 	phases  [phases][]*Stream
+	freed   map[[16]byte]time.Time // When each address last left it. It is nil offline, where no real time may count.
 }
 
 // Start opens the sockets and starts the lanes.
@@ -154,7 +155,7 @@ func (e *Engine) openPorts() (err error) {
 			return err
 		}
 		e.sockets = append(e.sockets, socket)
-		e.ports = append(e.ports, &port{socket: socket, number: socket.Port(), streams: map[[16]byte]*Stream{}})
+		e.ports = append(e.ports, &port{socket: socket, number: socket.Port(), streams: map[[16]byte]*Stream{}, freed: map[[16]byte]time.Time{}})
 	}
 	return nil
 }
@@ -236,20 +237,34 @@ func (e *Engine) Rebind(s *Stream, host *Host) bool {
 	return true
 }
 
-// lockFreePort returns the host's next port that has no stream, or nil.
+// portRest outlasts a BYE's repeats, until the last of which the cluster may still send a call's audio to its port.
+const portRest = 32 * time.Second
+
+// lockFreePort returns the host's next port that has no stream and has rested, else the one that has rested longest, or nil.
 func (e *Engine) lockFreePort(host *Host) *port {
-	for range e.ports {
-		host.next++
-		p := e.ports[host.next%len(e.ports)]
-		if p.mu.Lock(); p.streams[host.Address.As16()] == nil {
-			return p
-		}
+	address, best := host.Address.As16(), -1
+	var since time.Time
+	for i := range e.ports {
+		at := (host.next + 1 + i) % len(e.ports)
+		p := e.ports[at]
+		p.mu.Lock()
+		free, freed := p.streams[address] == nil, p.freed[address]
 		p.mu.Unlock()
+		if free && (best < 0 || freed.Before(since)) {
+			if best, since = at, freed; time.Since(freed) >= portRest {
+				break
+			}
+		}
 	}
-	return nil
+	if best < 0 {
+		return nil
+	}
+	host.next = best
+	e.ports[best].mu.Lock() // Only this goroutine gives a port a stream.
+	return e.ports[best]
 }
 
-// Host is an IP address. It takes its ports in turn, so that a freed one rests.
+// Host is an IP address. It takes its ports in turn.
 type Host struct {
 	Address netip.Addr
 	next    int

@@ -141,5 +141,8 @@ func (s *Stream) joinPort(p *port) {
 
 func (s *Stream) leavePort() {
 	delete(s.port.streams, s.address.As16())
+	if s.port.freed != nil {
+		s.port.freed[s.address.As16()] = time.Now()
+	}
 	s.port.phases[s.phase] = slices.DeleteFunc(s.port.phases[s.phase], func(other *Stream) bool { return other == s })
 }

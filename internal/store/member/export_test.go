@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/quorum"
+	ledgerdisk "stayline/internal/store/replica/disk"
 )
 
 // CatchUpEntries is how far a member may be behind and need no snapshot.
@@ -207,5 +210,25 @@ func (m *Member) SaveAmidProgress(times int) {
 		default:
 			stream.RequestProgress(id)
 		}
+	}
+}
+
+// FoundersLedger returns a function that puts the member's ledger back to before its first election, once the member has stopped.
+func (m *Member) FoundersLedger() (rewind func() error) {
+	l := m.ledger.raftLog.(*ledgerLog)
+	return func() error {
+		path, _ := ledgerDirs.only(l.dir)
+		old, err := ledgerdisk.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(old.Close(), os.RemoveAll(filepath.Join(path, "wal")), os.RemoveAll(filepath.Join(path, "vote"))); err != nil {
+			return err
+		}
+		fresh, err := ledgerdisk.Create(path, old.Self)
+		if err != nil {
+			return err
+		}
+		return errors.Join(fresh.Begin(old.Found.Start.Roll, string(old.Found.Entries[0].GetData()[1:]), l.state.Empty), fresh.Close())
 	}
 }

@@ -39,3 +39,11 @@ func TestAFounderWhoseLogEndsBeforeTheFirstElectionResumes(t *testing.T) {
 	restore()
 	s.Up(1, 2)
 }
+
+func TestAFounderWhoseLedgerEndsBeforeTheFirstElectionResumes(t *testing.T) {
+	s := newSite(t, 2)
+	rewind := s.Nodes[1].FoundersLedger()
+	s.Stop(1, 2)
+	nettest.Must(t, rewind())
+	s.Up(1, 2)
+}

@@ -115,13 +115,16 @@ func (l *ledgerLog) readDisk() *disk {
 		return &disk{Problem: fmt.Errorf("%w: %w", errBroken, err)}
 	}
 	l.open = open
-	return ledgerDisk(path, open)
+	return ledgerDisk(path, open, !mayFound(l.peers.reports()))
 }
 
-func ledgerDisk(path string, open *ledgerdisk.Log) *disk {
+// ledgerDisk calls a log empty if it never took part in an election, or is a learner's that was sent nothing. But a founder's
+// seat is needed once another's log has begun.
+func ledgerDisk(path string, open *ledgerdisk.Log, othersBegun bool) *disk {
 	held := open.Found
-	if held.Start.Index == 0 || held.State.GetTerm() <= foundingTerm {
-		return &disk{} // It never took part in an election, or is a learner that was sent nothing.
+	founder := held.State.GetTerm() == foundingTerm && held.Start.Term == foundingTerm && len(held.Start.Roll.Seats) > 1
+	if (held.Start.Index == 0 || held.State.GetTerm() <= foundingTerm) && (!founder || !othersBegun) {
+		return &disk{founder: founder}
 	}
 	found := &disk{Path: path, ID: open.Self.ID, Committed: max(held.State.GetCommit(), held.Start.Index), state: held.State, header: readHeader(path)}
 	found.Last.Term, found.Last.Index = held.Last()
@@ -186,6 +189,8 @@ func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error
 		l.log.Warn("store member begins an empty ledger, on the operator's order")
 	case b.found.Problem != nil:
 		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
+	case b.found.founder && !mayFound(l.peers.reports()):
+		return plan{}, errReadAgain
 	case agreed.Begun || own < 0 || !mayFound(l.peers.reports()):
 		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
 	}

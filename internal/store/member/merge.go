@@ -54,7 +54,7 @@ func (l *ledgerLog) merge(ctx context.Context, path string) error {
 		return err
 	}
 	replay := func(machine replica.Machine) error { return voter.Replay(old, machine) }
-	if err := errors.Join(l.archive.Merge(ctx, replay, ledgerDisk(path, old).sole()), old.Close()); err != nil {
+	if err := errors.Join(l.archive.Merge(ctx, replay, ledgerDisk(path, old, false).sole()), old.Close()); err != nil {
 		return err
 	}
 	return l.move(path, asideDir, filepath.Base(path))

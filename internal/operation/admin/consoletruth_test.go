@@ -23,7 +23,9 @@ func TestThePageSavesWhatWasTypedOrPreviewedOrAsks(t *testing.T) {
 		"hours": manager.typesHours, "back and a refused greeting": manager.leavesAMenu,
 		"keys before the list": manager.choosesBeforeTheListComes, "a late look-up": manager.savesBeforeALookUpEnds, "quick members": manager.typesMembersQuickly,
 		"a shared name": manager.typesASharedName, "a number's new tenant": manager.movesANumber, "a mailbox turned on twice": manager.turnsOnAMailboxSecond,
-		"a namesake after the preview": manager.importsAfterTheTenantHasGone,
+		"a namesake after the preview": manager.importsAfterTheTenantHasGone, "a move beside an edit": manager.movesANumberSecond,
+		"an edit beside a move": manager.editsANumberThatHasMoved, "hours kept through a move": manager.hidesHoursThroughAMove,
+		"a merged mailbox": manager.emptiesAMergedMailbox, "half an agent's name": manager.supervisesNobody, "a mailbox's owner": manager.filtersMessagesByName,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, closeTab := chromedp.NewContext(chromium)
@@ -149,7 +151,7 @@ func TestThePageShowsWhatIsTrue(t *testing.T) {
 	for name, test := range map[string]func(stage){
 		"a wrong clock": clockIsTheClusters, "partial counts": countsArePartial, "drained servers": drainsAreAWarning, "a view without its slash": viewIsNoToken,
 		"a registrar that is unavailable": phoneRegistersAgain, "new messages": listsOfSoundRefresh, "many parties": liveCallsShowEveryParty,
-		"a phone in an outage": phoneSaysThatItIsCutOff,
+		"a phone in an outage": phoneSaysThatItIsCutOff, "a closed mailbox": aClosedMailboxNamesNobody,
 	} {
 		t.Run(name, func(t *testing.T) { test(newStage(chromium, t)) })
 	}

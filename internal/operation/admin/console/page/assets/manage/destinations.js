@@ -14,6 +14,9 @@ function labelOf({ destination, kind, name }) {
   return name ? `${name} (${what})` : what[0].toUpperCase() + what.slice(1);
 }
 
+/** @param {Target} target */
+const optionOf = (target) => ({ value: target.destination, label: labelOf(target), name: target.name });
+
 const mostAtOnce = 200;
 /** @type {Map<string, {asked: Set<string>, found: Promise<Target[]>}>} By tenant, the question that has not been sent yet. */
 const batches = new Map();
@@ -51,7 +54,20 @@ export const destination = (placeholder = "Name, extension or outside number", f
     const found = (await targets(tenant(), { q: typed })).filter(({ kind }) => fits(kind));
     const number = unpunctuated(typed);
     const outside = /^\+?\d{7,}$/.test(number) && found[0]?.destination !== number ? [{ value: number, label: `Outside number ${number}` }] : [];
-    return [...found.map((target) => ({ value: target.destination, label: labelOf(target), name: target.kind === "mailbox" ? `mailbox ${target.destination.split(":")[1]}` : target.name })), ...outside];
+    // Beside phones, a person’s name stands for the phone and not for its mailbox.
+    const named = (/** @type {Target} */ target) => (target.kind === "mailbox" && fits("phone") ? { name: `mailbox ${target.destination.split(":")[1]}` } : {});
+    return [...found.map((target) => ({ ...optionOf(target), ...named(target) })), ...outside];
+  },
+}), true);
+
+/** Is a phone, a queue or everybody. */
+export const supervised = picked(({ tenant }) => ({
+  placeholder: "Add a phone or a queue",
+  closed: true,
+  label: (to) => describe(tenant(), to),
+  async search(typed) {
+    const found = typed === "*" ? [] : (await targets(tenant(), { q: typed })).filter(({ kind }) => kind === "phone" || kind === "queue");
+    return [...found.map(optionOf), ...("*".startsWith(typed) ? [{ value: "*", label: "Everybody" }] : [])];
   },
 }), true);
 

@@ -67,8 +67,9 @@ export function mergePatch(before, after) {
  * @param {Thing} mine
  * @param {Thing} theirs
  * @param {string[]} sent Paths of a save that got no answer. They count as edits even if the user has changed them back.
+ * @param {string[]} ofTenant Paths whose values name something of the thing’s tenant. They go with whoever chose that tenant.
  */
-export function rebase(base, mine, theirs, sent) {
+export function rebase(base, mine, theirs, sent, ofTenant) {
   const merged = structuredClone(theirs);
   // Where both have an object, as when both turn on a mailbox, only what is in it can differ.
   const isValue = (/** @type {string} */ path) => !isObject(valueAt(mine, path)) || !isObject(valueAt(theirs, path));
@@ -80,6 +81,13 @@ export function rebase(base, mine, theirs, sent) {
     const outer = other && within(path, other) ? other : path;
     if (other && !same(valueAt(mine, outer), valueAt(theirs, outer))) conflicts.add(outer);
     setAt(merged, outer, valueAt(mine, outer));
+    const [option] = outer.split(".");
+    if (isObject(mine[option]) && !implied.has(mine[option])) implied.delete(merged[option]);
   }
-  return { merged, conflicts: [...conflicts] };
+  const [mover, other] = merged.tenant === mine.tenant ? [mine, theirs] : [theirs, mine];
+  const moved = mine.tenant === theirs.tenant ? [] : ofTenant;
+  const dropped = moved.filter((path) => valueAt(other, path) !== undefined && !same(valueAt(other, path), valueAt(base, path)));
+  const chosen = moved.map((path) => valueAt(mover, path));
+  moved.forEach((path, i) => (setAt(merged, path, chosen[i]), conflicts.delete(path)));
+  return { merged, conflicts: [...conflicts], dropped };
 }

@@ -86,7 +86,13 @@ export function drawPart({ title, fields, folded, option, extra }, editing) {
   const part = folded ? element("details", "", element("summary", "", title ?? "")) : element("fieldset", "", title ? element("legend", "", title) : "");
   if (option) {
     const kept = valueAt(draft, option.path) ?? option.fresh();
-    part.append(drawField({ ...option, type: toggle }, editing, (on) => (setAt(draft, option.path, on ? kept : undefined), draw())));
+    let keptFor = draft.tenant;
+    part.append(drawField({ ...option, type: toggle }, editing, (on) => {
+      setAt(draft, option.path, on ? kept : undefined);
+      if (on && draft.tenant !== keptFor) fields.filter(({ type }) => type.ofTenant).forEach(({ path }) => setAt(draft, path, undefined));
+      keptFor = draft.tenant;
+      draw();
+    }));
   }
   part.append(grid);
   return part;

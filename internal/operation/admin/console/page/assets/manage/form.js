@@ -158,7 +158,8 @@ class Form {
   async catchUp() {
     const stored = await this.read(this.base);
     const who = `While you were editing, ${this.unconfirmed.length > 0 ? "your earlier try or " : ""}somebody else`;
-    const { merged, conflicts } = rebase(this.base, this.draft, stored.thing, this.unconfirmed.splice(0));
+    const ofTenant = this.fields.filter(({ type }) => type.ofTenant).map(({ path }) => path);
+    const { merged, conflicts, dropped } = rebase(this.base, this.draft, stored.thing, this.unconfirmed.splice(0), ofTenant);
     const secrets = this.fields.filter(({ type, path }) => type.secret && valueAt(merged, path) !== undefined);
     this.draw(stored, stored.thing, merged);
     const again = " Save again to replace that with yours, or cancel to keep it.";
@@ -168,7 +169,8 @@ class Form {
       if (!blame(this.node, path, ...words)) this.say("", `${who} changed ${path}.${again}`);
     }
     for (const { path } of secrets) this.say(path, `${who} saved ${this.name}, and may have changed this too.${again}`);
-    return conflicts.length + secrets.length === 0;
+    for (const path of dropped) this.say(path, `${who} saved ${this.name}. One of you moved it to ${merged.tenant}, so the other’s choice here was dropped. Check it, and save again.`);
+    return conflicts.length + secrets.length + dropped.length === 0;
   }
 
   async remove() {

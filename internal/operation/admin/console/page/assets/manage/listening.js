@@ -53,7 +53,7 @@ export const messages = {
       filters: [folder],
       columns: [
         ["Left", ({ at, heard }) => element("span", "", dateTime(at), " ", heard ? "" : element("span", "pill good", "New"))],
-        ["For", (message) => destination().show(message.extension, context)],
+        ["For", ({ extension, former }) => (former ? `Closed mailbox ${extension}` : destination().show(extension, context))],
         ["From", ({ from, from_name }) => element("span", "", element("bdi", "", from_name), " ", from)],
         ["Length", ({ length_ms }) => minutes(length_ms)],
         controls,

@@ -2,7 +2,7 @@
 // What a tenant has, as its lists and forms show it.
 import { element } from "../dom.js";
 import { amount, choice, joined, many, newPassword, newPIN, oneOf, secret, text, toggle, typedItem, unpunctuated } from "./controls.js";
-import { destination, freeExtension } from "./destinations.js";
+import { destination, freeExtension, supervised } from "./destinations.js";
 import { apiPath } from "./frame.js";
 import { hoursColumn, openingHours } from "./hours.js";
 import { devices, greeting, signInDetails } from "./panels.js";
@@ -107,7 +107,7 @@ const phones = {
       folded: true,
       option: { path: "supervisor", label: "May listen to colleagues’ calls", fresh: () => ({}) },
       fields: [
-        { path: "supervisor.agents", label: "Whose calls", type: many(destination("Add a phone or a queue", (kind) => kind === "phone" || kind === "queue")), required: true, help: "A queue stands for its agents, and * for everybody." },
+        { path: "supervisor.agents", label: "Whose calls", type: many(supervised), required: true, help: "A queue stands for its agents, and * for everybody." },
         { path: "supervisor.listen_only", label: "May only listen, and not speak", type: toggle },
       ],
     },

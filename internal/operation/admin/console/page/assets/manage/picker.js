@@ -9,6 +9,7 @@ import { typingMS } from "./list.js";
  * @property {(typed: string) => Promise<Option[]>} search
  * @property {(value: string) => Promise<string>} [label]
  * @property {(typed: string) => string} [parse] Makes a value of what is typed and not chosen.
+ * @property {boolean} [closed] It takes only what its search finds. The API does not check the value.
  * @property {string} placeholder
  */
 
@@ -53,7 +54,7 @@ function meant(found, text, steps) {
  * @param {(value: string) => void} set
  * @param {boolean} adds Whether it is empty again after each choice.
  */
-export function picker({ search, label = async (value) => value, parse = (typed) => typed, placeholder }, value, set, adds = false) {
+export function picker({ search, label = async (value) => value, parse = (typed) => typed, placeholder, closed = false }, value, set, adds = false) {
   const list = make("ul", { id: `options-${++made}`, role: "listbox", hidden: true, tabIndex: -1, onmousedown: (event) => event.preventDefault() });
   const input = make("input", { role: "combobox", ariaAutoComplete: "list", ariaExpanded: "false", autocomplete: "off", spellcheck: false, placeholder });
   input.setAttribute("aria-controls", list.id);
@@ -134,14 +135,16 @@ export function picker({ search, label = async (value) => value, parse = (typed)
     if (highlighted) return choose(highlighted.value);
     if (!typed && !keys?.length) return rest();
     let found = keys ? [] : options;
-    const searching = keys && (isName(wanted) || keys.length > 0) ? search(wanted).then((all) => (found = all), () => {}) : undefined;
+    const searching = keys && (closed || isName(wanted) || keys.length > 0) ? search(wanted).then((all) => (found = all), () => {}) : undefined;
     const written = typed;
     inTurn(() => {
-      const option = found[meant(found, wanted, keys ?? [])];
+      const option = found[meant(found, wanted, keys ?? [])] ?? found.find(({ value }) => closed && value === wanted);
       if (option || !written) return option ? take(option.value) : rest();
-      if (namedBy(found, wanted).length < 2 || typed || deciding) return take(parse(wanted));
+      const [several, busy] = [namedBy(found, wanted).length > 1, typed || deciding];
+      if (!wanted || (!closed && (!several || busy))) return take(parse(wanted));
+      if (busy) return;
       [typed, input.value] = [true, wanted];
-      input.setCustomValidity(`Several are called ${wanted}. Choose one from the list.`);
+      input.setCustomValidity(`${several ? "Several are" : "Nobody is"} called ${wanted}. Choose one from the list.`);
       if (document.activeElement === input) offer(found);
       else options = found;
     }, searching);

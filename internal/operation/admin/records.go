@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/operation/admin/api"
@@ -42,6 +43,14 @@ type packedInput struct {
 type csvInput struct {
 	RecordFilter
 	Legs bool `query:"legs" doc:"A row for each leg, in place of one for each call."`
+}
+
+// Resolve implements huma.Resolver. Without chunks, a file that is cut short ends like a whole one.
+func (*csvInput) Resolve(call huma.Context) []error {
+	if request, _ := humago.Unwrap(call); !request.ProtoAtLeast(1, 1) {
+		return []error{refuse(http.StatusHTTPVersionNotSupported, "HTTP/1.0 cannot show that a file is incomplete; use HTTP/1.1, which for nginx is proxy_http_version 1.1")}
+	}
+	return nil
 }
 
 type recordsInput struct {
@@ -88,10 +97,17 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 	if err != nil {
 		return api.Page[records.Record]{}, err
 	}
-	query.Cursor, query.Limit = in.Cursor, in.Limit
-	if callID.MatchString(string(in.Search)) && query.ID == "" {
-		query.ID = ident.CallID(in.Search)
+	query.Limit = in.Limit
+	if byID := query.Query; callID.MatchString(string(in.Search)) && query.ID == "" {
+		// The Call-IDs of the legs that we call have this form too.
+		byID.ID = ident.CallID(in.Search)
+		if found, err := s.Records.List(ctx, byID); err != nil {
+			return api.Page[records.Record]{}, err
+		} else if len(found.Records) > 0 {
+			query.Query = byID
+		}
 	}
+	query.Cursor = in.Cursor
 	page := api.Page[records.Record]{Items: []records.Record{}}
 	for scanned := 0; ; {
 		found, err := s.Records.List(ctx, query.Query)
@@ -117,7 +133,6 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 	}
 }
 
-// inRecord looks at every party. A tenant's record has been narrowed already, so its search tells it nothing of another.
 func (s *recordsAPI) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
 	query, err := s.selection(ctx, in.RecordRange)
 	if err != nil {

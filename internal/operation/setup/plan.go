@@ -71,10 +71,11 @@ func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.N
 			Peers: slices.Concat(o.BGP.Peers, slices.DeleteFunc(slices.Clone(old.Peers), func(ip netip.Addr) bool { return slices.Contains(o.BGP.Peers, ip) })),
 		}
 	}
-	if o.Hook == "" && !o.Fixed && !o.MembersOnly {
-		template.Addresses.Hook = like.Addresses.Hook
-		template.Addresses.MoveTime = like.Addresses.MoveTime
-		o.Fixed = like.Addresses.Mode == config.ModeFixed && len(o.Addresses) == 0
+	if !o.Fixed && !o.MembersOnly {
+		shared := &template.Addresses
+		*shared = like.Addresses
+		shared.Mode, shared.Own, shared.Interface, shared.Public, shared.BGP = "", nil, "", nil, config.BGP{}
+		o.Fixed = o.Hook == "" && like.Addresses.Mode == config.ModeFixed && len(o.Addresses) == 0
 	}
 	taken := map[string]bool{}
 	for _, name := range roster.Names {
@@ -138,7 +139,7 @@ func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node
 		case routed:
 			node.Addresses = config.Addresses{Mode: config.ModeBGP, Own: own, BGP: o.BGP, MoveTime: template.Addresses.MoveTime}
 		case len(node.Addresses.Hook) > 0:
-			node.Addresses.Mode, node.Addresses.Own = config.ModeHook, own
+			node.Addresses.Mode, node.Addresses.Own, node.Addresses.FlapWindow = config.ModeHook, own, 0
 		default:
 			node.Addresses.Mode, node.Addresses.Own = config.ModeARP, own
 		}

@@ -5,8 +5,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
@@ -85,6 +87,20 @@ func TestRefusedPlans(t *testing.T) {
 	} {
 		if _, err := Found(options); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
+func TestAnInvitedServerMovesAddressesAsTheOthersDo(t *testing.T) {
+	for _, like := range []config.Addresses{
+		{Mode: config.ModeHook, Hook: []string{"move"}, WithinSubnet: true, MoveTime: 9 * time.Second},
+		{Mode: config.ModeARP, FlapWindow: time.Minute},
+	} {
+		want := like
+		want.Own, like.Own, like.Interface = []netip.Addr{netip.MustParseAddr("192.0.2.2")}, []netip.Addr{netip.MustParseAddr("192.0.2.1")}, "eth7"
+		nodes, err := Extend(Options{Machines: []string{"10.0.0.4"}, Addresses: []string{"192.0.2.2"}}, config.Node{Addresses: like}, false, Roster{})
+		if err != nil || !reflect.DeepEqual(nodes[0].Addresses, want) {
+			t.Errorf("%+v, %v", nodes, err)
 		}
 	}
 }

@@ -1,12 +1,13 @@
 package sink
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"stayline/internal/base/rawconn"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,15 +23,8 @@ var dialer = net.Dialer{
 		if network == "unix" {
 			return nil
 		}
-		return giveUpAfter(conn, unacknowledged)
+		return rawconn.GiveUpAfter(conn, unacknowledged)
 	},
-}
-
-func giveUpAfter(conn syscall.RawConn, silence time.Duration) (err error) {
-	failed := conn.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silence.Milliseconds()))
-	})
-	return cmp.Or(failed, err)
 }
 
 // dialWebhook resets a new connection that has none of its bytes acknowledged in time, as when the receiver's listen queue
@@ -43,7 +37,7 @@ func dialWebhook(ctx context.Context, network, address string) (net.Conn, error)
 	}
 	// What follows fails only once the connection is closed.
 	raw, _ := tcp.SyscallConn()
-	_ = giveUpAfter(raw, 0)
+	_ = rawconn.GiveUpAfter(raw, 0)
 	c := &watched{Conn: conn}
 	time.AfterFunc(unacknowledged, func() {
 		_ = raw.Control(func(fd uintptr) {
@@ -53,7 +47,7 @@ func dialWebhook(ctx context.Context, network, address string) (net.Conn, error)
 		if c.reset.Load() {
 			_, _ = tcp.SetLinger(0), tcp.Close()
 		}
-		_ = giveUpAfter(raw, unacknowledged)
+		_ = rawconn.GiveUpAfter(raw, unacknowledged)
 	})
 	return c, nil
 }

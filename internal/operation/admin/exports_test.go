@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,9 +32,9 @@ func TestAnExportIsRefusedWhereItCouldNotShowThatItWasCut(t *testing.T) {
 	for version, want := range map[string]int{"1.0": http.StatusHTTPVersionNotSupported, "1.1": http.StatusOK} {
 		conn := must(tls.Dial("tcp", h.nodes[0].admin(), &tls.Config{InsecureSkipVerify: true}))
 		must(fmt.Fprintf(conn, "GET /v1/records.csv HTTP/%s\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n", version, token))
-		response := must(http.ReadResponse(bufio.NewReader(conn), nil))
-		if _, _ = response.Body.Close(), conn.Close(); response.StatusCode != want {
-			t.Errorf("HTTP/%s gets %s", version, response.Status)
+		status := must(bufio.NewReader(conn).ReadString('\n'))
+		if _ = conn.Close(); strings.Fields(status)[1] != strconv.Itoa(want) {
+			t.Errorf("HTTP/%s gets %s", version, status)
 		}
 	}
 }

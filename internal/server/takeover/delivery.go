@@ -67,7 +67,7 @@ func (t *Takeover) claimRound(l *loss, bids []*pending) {
 		}
 	}
 	for _, ip := range slices.SortedFunc(maps.Keys(asked), netip.Addr.Compare) {
-		t.do.AskDelivery(t.Plan.Holder(ip), peer.Delivery{Lost: l.account.Lost, IP: ip, Calls: asked[ip]})
+		t.do.AskDelivery(t.holderOf(ip), peer.Delivery{Lost: l.account.Lost, IP: ip, Calls: asked[ip]})
 	}
 	before := t.View
 	next := sync.OnceFunc(func() {
@@ -81,6 +81,14 @@ func (t *Takeover) claimRound(l *loss, bids []*pending) {
 	})
 	t.Loop.After(claimAfter, func() { t.Loop.Hurry(next) })
 	t.Loop.HurryAfter(claimBy, next)
+}
+
+// holderOf returns the server that has an address's connections now. The plan names the heir of one that drains.
+func (t *Takeover) holderOf(ip netip.Addr) ident.Incarnation {
+	if holder := t.View.Addresses[ip].Holder; t.View.Live(holder) {
+		return holder
+	}
+	return t.Plan.Holder(ip)
 }
 
 // followMoves reopens a waiting call's audio if one of its addresses has a new holder, since no owner would.

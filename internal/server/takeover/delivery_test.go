@@ -20,6 +20,7 @@ func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
 	here, there := netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.3")
 	view, loop := parttest.View(3), looptest.New()
 	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+	view.Servers[other] = cluster.Server{Incarnation: other, Draining: true}
 	view.Addresses = map[netip.Addr]cluster.Address{here: {IP: here, Holder: self}, there: {IP: there, Holder: other}}
 	s, began := survivor(loop, view, tally{self: self}), loop.Now()
 	deliveredAfter := map[ident.CallID]time.Duration{"quiet": 0, "slow": 300 * time.Millisecond, "deaf": 20 * time.Second}

@@ -8,8 +8,12 @@ import (
 	"stayline/internal/call/leg"
 )
 
-// longestCut is how long calls wait for a server that reaches no end. Its few ends may instead all have gone.
-const longestCut = 10 * time.Minute
+const (
+	// longestCut is how long calls wait for a server that reaches no end. Its few ends may instead all have gone.
+	longestCut = 10 * time.Minute
+	// acknowledgeEvery gives each 200 that we cannot hear two ACKs in its time.
+	acknowledgeEvery = 12 * time.Second
+)
 
 // cut is a time in which the holder of an end's address reaches no end, and nobody replaces it, as when all servers lose
 // their uplink. Unreached dates it, but only when it is over.
@@ -29,16 +33,19 @@ func (s faults) allowForCut() {
 			s.cut = cut{since: cmp.Or(was.since, s.Now), seenAt: s.Now, legs: append(s.cut.legs, l.ID)}
 		}
 	}
-	began := cmp.Or(was.since, s.cut.since)
+	began, last := cmp.Or(was.since, s.cut.since), cmp.Or(was.seenAt, s.Now)
 	if began.IsZero() || s.Now.Sub(began) > longestCut {
 		return
 	}
 	for _, l := range s.Legs {
 		if slices.Contains(s.cut.legs, l.ID) || slices.Contains(was.legs, l.ID) {
-			s.waitFor(l, cmp.Or(was.seenAt, s.Now))
+			s.waitFor(l, last)
+		}
+		if slices.Contains(s.cut.legs, l.ID) && s.Now.Sub(began)/acknowledgeEvery > last.Sub(began)/acknowledgeEvery {
+			s.On(l).Recovery().AcknowledgeUnseen()
 		}
 	}
-	if forgotten := began.Add(callerWaits - cutOffNoticed); s.Now.After(forgotten) && !was.seenAt.After(forgotten) && !s.outlastsOutages() {
+	if forgotten := began.Add(callerWaits - cutOffNoticed); s.Now.After(forgotten) && !last.After(forgotten) && !s.outlastsOutages() {
 		s.outlastCaller()
 	}
 }

@@ -1,31 +1,37 @@
 package call_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
+	"stayline/internal/sip"
 )
 
-// cutUplink loses all that passes between the servers and the ends. The servers keep the store, and find the cut after a moment.
-func (w *world) cutUplink(length time.Duration) {
-	since, ends := w.now, slices.DeleteFunc(slices.Clone(w.ends), func(e *end) bool { return e.silent })
-	find := func(found cluster.Ends) {
-		for inc, server := range w.view.Servers {
-			server.Ends = found
-			w.view.Servers[inc] = server
-		}
+func (w *world) findEnds(found cluster.Ends) {
+	for inc, server := range w.view.Servers {
+		server.Ends = found
+		w.view.Servers[inc] = server
 	}
+}
+
+// cutUplink loses all that the ends send, and with bothWays what they are sent. The servers keep the store, and find the cut after a moment.
+func (w *world) cutUplink(length time.Duration, bothWays bool) {
+	since, ends := w.now, slices.DeleteFunc(slices.Clone(w.ends), func(e *end) bool { return e.silent })
 	cut := func(lost bool) {
 		for _, e := range w.ends {
-			if e.broken = e.Flow; !lost {
+			if e.broken = e.Flow; !lost || !bothWays {
 				e.broken.Local = netip.AddrPort{}
 			}
 		}
@@ -36,12 +42,12 @@ func (w *world) cutUplink(length time.Duration) {
 	cut(true)
 	w.garble = func([]byte) []byte { return nil }
 	if length > 2*time.Second {
-		w.after(2*time.Second, func() { find(cluster.ManySilent) })
+		w.after(2*time.Second, func() { w.findEnds(cluster.ManySilent) })
 	}
 	w.after(length, func() {
 		cut(false)
 		w.garble = nil
-		find(cluster.InTouch)
+		w.findEnds(cluster.InTouch)
 	})
 	w.after(length+200*time.Millisecond, func() {
 		for _, h := range w.calls() {
@@ -54,7 +60,8 @@ func (w *world) cutUplink(length time.Duration) {
 // function that begins the fault, and one that waits until the cluster has had its time after it.
 func throughEachFault(t *testing.T, script func(w *world, begin, outlast func())) {
 	faults := maps.Clone(outages)
-	faults["cut"] = (*world).cutUplink
+	faults["cut"] = func(w *world, d time.Duration) { w.cutUplink(d, true) }
+	faults["deaf"] = func(w *world, d time.Duration) { w.cutUplink(d, false) }
 	for name, fault := range faults {
 		for _, seconds := range []time.Duration{1, 3, 7, 20, 28, 31, 32, 33, 35, 37, 40, 64, 65, 125, 300} {
 			t.Run(fmt.Sprint(name, " for ", seconds*time.Second), func(t *testing.T) {
@@ -110,6 +117,8 @@ func TestAHangUpInAnyFaultOfOursClearsTheOtherEnd(t *testing.T) {
 		a.HangUp()
 		outlast()
 		expect(w, "the carrier's call", b.State, calltest.Down)
+		// The ACK of a response that cannot be heard must presume a 200.
+		w.ends[0].Faults = slices.DeleteFunc(w.ends[0].Faults, func(f string) bool { return strings.HasSuffix(f, "the ACK of a 481 has its own branch") })
 	})
 }
 
@@ -148,7 +157,7 @@ func TestAnEndThatIsGoneIsClearedThoughItsServerNeverReachesAnother(t *testing.T
 	scripted(t, func(w *world) {
 		a, _ := w.connect(w.phone("100"), outside, w.carrier("first"))
 		w.wait(6 * time.Second)
-		w.cutUplink(time.Hour)
+		w.cutUplink(time.Hour, true)
 		w.ends[0].Off, w.ends[1].Off = true, true
 		w.wait(12 * time.Minute)
 		expect(w, "the cause", w.recordOf(a).Cause, "vanished")
@@ -165,5 +174,55 @@ func TestAnEndIsNotGivenUpAsUnfoundForATimeInWhichNobodyListened(t *testing.T) {
 		w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Unfound: 7 * time.Second}})
 		w.wait(time.Second)
 		expect(w, "the call", a.State, calltest.Up)
+	})
+}
+
+func TestAPhoneWhoseNATForgotItInAnOutageIsClearedOnceItCanBeReached(t *testing.T) {
+	throughEachOutage(t, func(w *world, stop func(time.Duration)) {
+		desk := w.phone("100")
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		stop(33 * time.Second)
+		desk.broken = desk.Flow
+		w.wait(35 * time.Second)
+		b.HangUp()
+		w.wait(time.Minute)
+		desk.broken.Local = netip.AddrPort{}
+		w.wait(5 * time.Second)
+		expect(w, "the phone's call", a.State, calltest.Down)
+	})
+}
+
+func TestAProbeThatWaitsInAConnectionThroughACutBringsNoReinvite(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Transport = sip.TCP
+		desk.flows = []sip.Flow{desk.Flow}
+		w.connect(desk, outside, w.carrier("first"))
+		w.wait(6 * time.Second)
+		w.cutUplink(6*time.Second, false)
+		w.findEnds(cluster.ManySilent)
+		w.wait(5 * time.Second)
+		expect(w, "the phone's probes", len(desk.Requests(sipgo.OPTIONS)), 1)
+		expect(w, "the phone's re-INVITEs", len(desk.Requests(sipgo.INVITE)), 0)
+		w.wait(time.Minute)
+	})
+}
+
+func TestAnHeirRingsNobodyAnewAfterALongOutage(t *testing.T) {
+	scripted(t, func(w *world) {
+		callee := w.phone("101")
+		w.phone("100").Dial("101")
+		w.rings(callee).Progress(false)
+		w.wait(time.Second)
+		var plain int
+		w.delayed = func(data []byte) bool {
+			if bytes.HasPrefix(data, []byte("INVITE ")) && !bytes.Contains(data, []byte("Require: x-cancelled")) {
+				plain++
+			}
+			return false
+		}
+		w.crash(40 * time.Second)
+		w.wait(41 * time.Second)
+		expect(w, "the INVITEs that could ring a phone", plain, 0)
 	})
 }

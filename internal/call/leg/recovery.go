@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call/liveness"
+	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip/session"
 	"stayline/internal/sip/txn"
@@ -45,6 +46,9 @@ func (t *Turn) Outage(lastAlive, back time.Time) liveness.Outage {
 func (s Recovery) Interrupt(o liveness.Outage) {
 	if s.Unconfirmed() {
 		s.In.Outages += s.Now.Sub(o.From)
+	}
+	if s.datagrams() && o.To.Sub(o.From) > path.MappingSlack {
+		s.Path.DoubtMapping()
 	}
 	s.Life.Interrupt(o, s.Now)
 }
@@ -249,10 +253,23 @@ func (s Recovery) Sent(at time.Time) {
 	}
 }
 
-// WaitOutCut is RestartTimers while nothing reaches the end. The wait between an INVITE's copies would else double without limit.
+// WaitOutCut is RestartTimers while the end's server reaches no end. The wait between an INVITE's copies would else double
+// without limit. A connection repeats a probe by itself, and a re-INVITE behind that would only double an heir's.
 func (s Recovery) WaitOutCut() {
 	if s.RestartTimers(); s.Out != nil && !s.Out.Next.IsZero() {
 		s.Out.Interval, s.Out.Next = min(s.Out.Interval, txn.T2/2), txn.Earliest(s.Out.Next, s.Now.Add(txn.T2))
+	}
+	if r := s.Queue.head(); s.Queue.inFlight() && r.probes(s.Leg) && !s.datagrams() {
+		r.Next = s.Now.Add(txn.T2)
+	}
+}
+
+// AcknowledgeUnseen replaces a re-INVITE by its ACK and another. In a cut of only the way back the end has accepted it, and
+// would hang up for want of the ACK (RFC 3261 §13.3.1.4).
+func (s Recovery) AcknowledgeUnseen() {
+	if out := s.Out; s.State == Up && s.datagrams() && out != nil && !out.replacing() && out.Offer.Known() {
+		out.forget(s.Leg)
+		s.Ack.Repeat, s.Reinvite.Wanted = true, true
 	}
 }
 

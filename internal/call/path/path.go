@@ -58,6 +58,7 @@ type Path struct {
 // search looks for a new flow to an end, while there is something to send it.
 type search struct {
 	lost        bool
+	unmapped    bool // Its NAT may have forgotten the flow in an outage, until it next registers.
 	looking     bool // The phone's registrations are being read.
 	checking    bool // They are being read only to see whether a NAT has moved it.
 	at          time.Time
@@ -146,6 +147,12 @@ func (p *Path) Lose(now time.Time) {
 	}
 }
 
+// MappingSlack is how late a keep-alive may be, for a NAT that keeps a mapping for 30 s.
+const MappingSlack = 10 * time.Second
+
+// DoubtMapping notes that keep-alives have been missed for longer than MappingSlack.
+func (p *Path) DoubtMapping() { p.search.unmapped = true }
+
 // Found ends the search.
 func (p *Path) Found() { p.search = search{} }
 
@@ -208,9 +215,9 @@ func (p *Path) Update(view *cluster.View, contacts []registrar.Contact, target s
 }
 
 // Retry reports whether a BYE or CANCEL that has timed out is worth another transaction, and counts that. Without it
-// a phone that has no connection would stay in the call, or ring on, once it is back.
+// a phone that has no connection, or no mapping at its NAT, would stay in the call, or ring on, once it is back.
 func (p *Path) Retry() bool {
-	worth := p.search.lost && p.Retries < int(ReconnectTime/txn.Timeout)
+	worth := (p.search.lost || p.search.unmapped) && p.Retries < int(ReconnectTime/txn.Timeout)
 	if worth {
 		p.Retries++
 	}

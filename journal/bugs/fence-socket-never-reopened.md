@@ -13,3 +13,10 @@
 **Cost.** None on the path of a call.
 
 **What failed, or is left.** In `loopback` mode the TCP listener does not count, since a frozen last holder keeps that port from every heir.
+
+## The script still failed four runs in seven
+
+The sockets were no longer the cause. When the lost server had led a log, the heir had to vote, and opened its vote file for that. For want of a descriptor it took its disk for broken, and started its member again.
+A member that starts needs a majority to vouch for its disk, and only one other was left. So the store had no majority until the lost server returned.
+
+The vote file now stays open. `TestAVoteNeedsNoFreeDescriptor` shows it. A member whose log needs a new file in such a moment still stops.

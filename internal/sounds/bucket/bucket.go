@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"fmt"
 	"io"
 	"net/url"
 	"path"
@@ -44,16 +46,20 @@ func Open(settings config.S3) (*Bucket, error) {
 		return nil, err
 	}
 	name, folder, _ := strings.Cut(strings.Trim(target.Path, "/"), "/")
+	transport, err := minio.DefaultTransport(target.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(target.Host, &minio.Options{
-		Creds: keys, Secure: target.Scheme == "https", Region: settings.Region, MaxRetries: tries,
+		Creds: keys, Transport: noPages{transport}, Secure: target.Scheme == "https", Region: settings.Region, MaxRetries: tries,
 	})
 	return &Bucket{client, name, folder}, err
 }
 
-// credentialsOf prefers the configured keys. Without them it takes the environment's, the shared file's, or those of the machine's role.
+// credentialsOf prefers the configured keys.
 func credentialsOf(settings config.S3) (*credentials.Credentials, error) {
 	if settings.AccessKey == "" {
-		return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}), nil
+		return credentials.New(&machine{Chain: credentials.Chain{Providers: []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}}}), nil
 	}
 	secret, err := config.ReadSecret(settings.SecretKeyFile)
 	return credentials.NewStaticV4(settings.AccessKey, secret, ""), err
@@ -67,24 +73,31 @@ func (b Bucket) In(folder string) Bucket {
 
 func (b Bucket) key(file sounds.File) string { return path.Join(b.folder, file.Name()) }
 
-// Put has the server check what it receives.
+// Put has the server check what it receives. The members then delete their copies, so it needs proof: the checksum as the
+// ETag, or else, as an encrypted bucket gives another, the object in a listing.
 func (b Bucket) Put(ctx context.Context, file sounds.File, audio []byte) error {
 	ctx, w := watch(ctx, patience)
-	_, err := b.client.PutObject(ctx, b.name, b.key(file), bytes.NewReader(audio), int64(len(audio)),
+	stored, err := b.client.PutObject(ctx, b.name, b.key(file), bytes.NewReader(audio), int64(len(audio)),
 		minio.PutObjectOptions{ContentType: "audio/basic", SendContentMd5: true, DisableMultipart: true, Progress: w})
-	return w.end(err)
+	if err != nil || stored.ETag == fmt.Sprintf("%x", md5.Sum(audio)) {
+		return w.end(err)
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(file)}) {
+		if object.Err != nil || object.Key == b.key(file) {
+			return w.end(object.Err)
+		}
+	}
+	return w.end(fmt.Errorf("S3 has accepted %s, but does not list it", file.Name()))
 }
 
 // Get returns sounds.ErrMissing if the bucket has no sound copy.
 func (b Bucket) Get(ctx context.Context, file sounds.File) ([]byte, error) {
 	audio, err := b.download(ctx, file)
 	switch {
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey: // A gateway in front of a dead server may answer so to everything.
-		return nil, cmp.Or(b.Probe(ctx), sounds.ErrMissing)
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey, err == nil && !file.Is(audio):
+		return nil, cmp.Or(b.Probe(ctx), sounds.ErrMissing) // A gateway in front of a dead server may answer so to everything.
 	case err != nil:
 		return nil, err
-	case !file.Is(audio):
-		return nil, sounds.ErrMissing
 	}
 	return audio, nil
 }

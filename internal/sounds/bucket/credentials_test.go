@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,8 +18,12 @@ import (
 // The last source in the chain is always the mock of a role, so that no case can fall through to a real metadata service.
 func TestWithoutKeysOfItsOwnABucketUsesTheMachinesCredentials(t *testing.T) {
 	signed := make(chan string, tries)
+	var roleFails atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/role" {
+		if r.URL.Path == "/role" && roleFails.Load() {
+			w.WriteHeader(http.StatusInternalServerError)
+			return
+		} else if r.URL.Path == "/role" {
 			_, _ = fmt.Fprintf(w, `{"AccessKeyId": "ROLE", "SecretAccessKey": "s", "Token": "session", "Expiration": %q}`, time.Now().Add(time.Hour).Format(time.RFC3339))
 			return
 		}
@@ -48,6 +53,13 @@ func TestWithoutKeysOfItsOwnABucketUsesTheMachinesCredentials(t *testing.T) {
 			t.Errorf("the request is signed by %q, and not %q", got, want)
 		}
 	}
+	roleFails.Store(true)
+	bucket, err := Open(settings)
+	nettest.Must(t, err)
+	if err := bucket.Probe(t.Context()); len(signed) > 0 || !strings.Contains(fmt.Sprint(err), "role") {
+		t.Fatalf("while the role fails, %d requests are sent: %v", len(signed), err)
+	}
+	roleFails.Store(false)
 	expect("ROLE session")
 	nettest.Must(t, os.WriteFile(shared, []byte("[default]\naws_access_key_id = FILE\naws_secret_access_key = s\n"), 0o600))
 	expect("FILE")

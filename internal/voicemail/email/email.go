@@ -66,11 +66,11 @@ func Open(settings config.Mail) (s *Sender, err error) {
 }
 
 // Send returns nil once the server has taken the mail. Without audio the mail says where to hear the message.
-// So does one that is too large for the server.
+// So does one that the server refuses for good, since servers have many codes for one that is too large.
 func (s *Sender) Send(ctx context.Context, to string, m mailbox.Message, audio []byte) error {
-	const tooLarge = 552 // RFC 1870 §6.
+	const permanent = 500 // RFC 5321 §4.2.1.
 	err := s.send(ctx, to, m, audio)
-	if refusal, is := errors.AsType[*mail.SendError](err); is && refusal.ErrorCode() == tooLarge && audio != nil {
+	if refusal, is := errors.AsType[*mail.SendError](err); is && refusal.ErrorCode() >= permanent && audio != nil {
 		return s.send(ctx, to, m, nil)
 	}
 	return err
@@ -151,7 +151,8 @@ func (s *Sender) compose(to string, m mailbox.Message, audio []byte) (*mail.Msg,
 		return nil, err
 	}
 	sender := letter.GetFrom()[0].Address
-	letter.SetMessageIDWithValue(m.File.ID.String() + sender[strings.LastIndex(sender, "@"):]) // A repeat has the same.
+	// A repeat has the same id, but not a message that has got more sound since.
+	letter.SetMessageIDWithValue(fmt.Sprintf("%s.%.8s%s", m.File.ID, m.File.Sum, sender[strings.LastIndex(sender, "@"):]))
 	letter.SetDateWithValue(m.At.UTC())
 	letter.SetGenHeader("Auto-Submitted", "auto-generated") // RFC 3834: nobody answers it with an out-of-office note.
 	letter.Subject("Voice message from " + caller)

@@ -39,7 +39,7 @@ func TestEachKindOfConnectionCarriesTheSound(t *testing.T) {
 			nettest.Must(t, send(t.Context(), server.Config, "Zoë"))
 			mail := server.Mails()[0]
 			if mail.Subject != "Voice message from Zoë (+12025550100)" || !bytes.Equal(mail.Sound, sounds.WAV(audio)) || mail.Attachments[0].ContentType != "audio/wav" ||
-				mail.MessageID != "0123456789abcdef01234567-0@pbx.example" || !strings.Contains(mail.Text, "Length: 3s") {
+				mail.MessageID != "0123456789abcdef01234567-0.0f30c445@pbx.example" || !strings.Contains(mail.Text, "Length: 3s") {
 				t.Errorf("%+.80v", mail)
 			}
 		})
@@ -87,7 +87,7 @@ func TestACallersNameStaysText(t *testing.T) {
 }
 
 // serveSmallMails is a strict relay that takes none of over 10 kB.
-func serveSmallMails(listener net.Listener, taken chan<- string) {
+func serveSmallMails(listener net.Listener, refusal string, taken chan<- string) {
 	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 		go func() {
 			text := textproto.NewConn(conn)
@@ -105,7 +105,7 @@ func serveSmallMails(listener net.Listener, taken chan<- string) {
 					reply = "221 bye"
 				case line == "DATA" && text.PrintfLine("354 go on") == nil:
 					if mail, _ := text.ReadDotBytes(); len(mail) > 10_000 {
-						reply = "552 5.3.4 too big"
+						reply = refusal
 					} else {
 						taken <- string(mail)
 					}
@@ -116,15 +116,17 @@ func serveSmallMails(listener net.Listener, taken chan<- string) {
 }
 
 func TestAMailThatIsTooLargeForTheServerGoesWithoutItsSound(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	nettest.Must(t, err)
-	defer listener.Close()
-	taken := make(chan string, 2)
-	go serveSmallMails(listener, taken)
-	port := listener.Addr().(*net.TCPAddr).AddrPort().Port()
-	nettest.Must(t, send(t.Context(), config.Mail{Host: "127.0.0.1", Port: port, TLS: config.MailPlain, From: "voicemail@pbx.example"}, ""))
-	if mail := <-taken; !strings.Contains(mail, "not attached") || len(taken) > 0 {
-		t.Errorf("it has taken %q, and %d more", mail, len(taken))
+	for _, refusal := range []string{"552 5.3.4 too big", "554 5.3.4 too big", "550 message too large"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		nettest.Must(t, err)
+		defer listener.Close()
+		taken := make(chan string, 2)
+		go serveSmallMails(listener, refusal, taken)
+		port := listener.Addr().(*net.TCPAddr).AddrPort().Port()
+		nettest.Must(t, send(t.Context(), config.Mail{Host: "127.0.0.1", Port: port, TLS: config.MailPlain, From: "voicemail@pbx.example"}, ""))
+		if mail := <-taken; !strings.Contains(mail, "not attached") || len(taken) > 0 {
+			t.Errorf("it has taken %q, and %d more", mail, len(taken))
+		}
 	}
 }
 
@@ -134,7 +136,7 @@ func TestAStrictRelayAtAnIPv6AddressTakesTheMail(t *testing.T) {
 		nettest.Lacks(t, "loopback has no IPv6: %v", err)
 	}
 	defer listener.Close()
-	go serveSmallMails(listener, make(chan string, 1))
+	go serveSmallMails(listener, "552 5.3.4 too big", make(chan string, 1))
 	port := listener.Addr().(*net.TCPAddr).AddrPort().Port()
 	nettest.Must(t, send(t.Context(), config.Mail{Host: "::1", Port: port, TLS: config.MailPlain, From: "Zoë <voicemail@pbx.example>"}, ""))
 }

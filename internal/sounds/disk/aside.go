@@ -40,6 +40,9 @@ func (f *Folder) History() (h History) {
 
 // SetHistory returns once that is durable.
 func (f *Folder) SetHistory(h History) error {
+	if h == (History{}) {
+		return f.dispose(f.historyPath(), Deleted)
+	}
 	return durable.WriteFile(f.historyPath(), fmt.Appendf(nil, historyForm, h.Fork, h.Changes), 0o600)
 }
 

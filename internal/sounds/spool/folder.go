@@ -132,7 +132,7 @@ func (s *Spool) flush(id sounds.ID) bool {
 	return err == nil
 }
 
-// sync also notes which ledger the folder's sound is for. One that has gone back takes its place only once that sound has left.
+// sync also notes which ledger the folder's sound is for. One that has gone back does not take its place.
 func (s *Spool) sync() {
 	folder := s.folder.Load()
 	if folder == nil {
@@ -142,7 +142,9 @@ func (s *Spool) sync() {
 	s.mu.Lock()
 	empty := len(s.files) == 0
 	s.mu.Unlock()
-	if now, noted := s.history.Load(), folder.History(); now != nil && *now != noted && (empty || now.Continues(noted)) {
+	if now, noted := s.history.Load(), folder.History(); empty && noted != (disk.History{}) {
+		s.warnOf(folder.SetHistory(disk.History{}))
+	} else if !empty && now != nil && *now != noted && now.Continues(noted) {
 		s.warnOf(folder.SetHistory(*now))
 	}
 	if folder.HasAside() {

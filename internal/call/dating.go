@@ -28,6 +28,9 @@ func (s *step) cause() wiretime.Time { return cmp.Or(s.Arrived, s.Departure()) }
 
 // settleDepartures begins a step. An outage in which the save waited had already parted those who were talking.
 func (s *step) settleDepartures(event Event) {
+	for _, r := range s.Recorders {
+		r.sent(s)
+	}
 	last, left := s.departures, s.env.SentAt
 	if outage, resumed := event.(Resumed); resumed {
 		left = txn.Earliest(left, outage.Since)

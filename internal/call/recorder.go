@@ -48,6 +48,9 @@ type recorder struct {
 	Notice   media.Prompt     `cbor:"11,keyasint,omitzero"`
 	Untold   talkers          `cbor:"12,keyasint,omitzero"`
 	Recoding pairing.Recoding `cbor:"13,keyasint,omitzero"`
+
+	// parting says that the last step has ended a conversation. That went on until the step was saved.
+	parting bool
 }
 
 func (r *recorder) settle(s *step, now talkers, index int) {
@@ -61,13 +64,14 @@ func (r *recorder) settle(s *step, now talkers, index int) {
 		id := sounds.ID{Call: s.Record.ID, Take: uint32((s.Now.UnixMilli()*maxLegs + int64(index)) % sounds.Takes)}
 		r.Draft = &recording.Draft{Heading: recording.Heading{Tenant: notes.TenantOf(s.Directory, r.Tenant), ID: id, At: media.InstantOf(s.Now), From: seen.From, To: seen.To}}
 	}
-	wasPaused := r.Draft.Reason() == recording.Paused
+	was := r.Draft.Reason()
 	changed := r.Draft.Mark(s.Now, reason)
+	r.parting = r.parting || was == recording.None && reason == recording.Held
 	if (begins || changed) && reason == recording.None {
 		s.date(s.Departure(), r.Draft.Postpone)
 	}
 	if reason == recording.None || reason == recording.Codec {
-		if changed && !wasPaused && r.Untold != (talkers{}) { // A hold has kept it from them, which a pause does not.
+		if changed && was != recording.Paused && r.Untold != (talkers{}) { // A hold has kept it from them, which a pause does not.
 			r.announce(s)
 		}
 		changed = r.seat(s, now) || changed
@@ -81,6 +85,14 @@ func (r *recorder) settle(s *step, now talkers, index int) {
 		}
 	}
 	r.store(s, begins, changed)
+}
+
+// sent begins a step. Unlike a pause, a hold or a transfer cuts nothing that the parties still heard.
+func (r *recorder) sent(s *step) {
+	if r.parting && r.Draft.Reason() == recording.Held {
+		s.NoteIf(r.Draft.Prolong(s.env.SentAt) > txn.T1, leg.Learnt)
+	}
+	r.parting = false
 }
 
 func (r *recorder) store(s *step, begins, changed bool) {

@@ -92,6 +92,20 @@ func MarksLoss(audio []byte) bool {
 	return len(audio)%Channels == 1 && bytes.Count(audio, []byte{Absent}) == len(audio)
 }
 
+// DoubtMarks is LossMarks for a stretch that is filled with silence on no more than its sender's word. The first byte of each is Quiet.
+func (c Chunk) DoubtMarks(channel int, from, until int64) iter.Seq[Chunk] {
+	return func(yield func(Chunk) bool) {
+		for mark := range c.LossMarks(channel, from, until) {
+			if mark.Audio[0] = Quiet; !yield(mark) {
+				return
+			}
+		}
+	}
+}
+
+// MarksDoubt reports whether the audio of a Track's chunk is that of one of the DoubtMarks.
+func MarksDoubt(audio []byte) bool { return len(audio)%Channels == 1 && audio[0] == Quiet }
+
 // Parts takes a stretch of a Track, and yields what each part has of it.
 func (c Chunk) Parts() iter.Seq[Chunk] {
 	return func(yield func(Chunk) bool) {

@@ -49,8 +49,8 @@ type Assembly struct {
 }
 
 type assembled struct {
-	file   sounds.File
-	absent [media.Channels][]Gap
+	file            sounds.File
+	absent, doubted [media.Channels][]Gap
 }
 
 // Assemble begins one.
@@ -121,9 +121,15 @@ func (a *Assembly) Join(id sounds.ID, chunks []sounds.Chunk) []byte {
 		part.absent[channel] = absentIn(audio, channel, start/bytesPerMS)
 	}
 	for _, c := range chunks {
-		if channel := c.Offset % media.Channels; c.Fits() && c.Offset < int64(len(audio)) && media.MarksLoss(c.Audio) {
-			from, until := start+c.Offset, start+min(c.Offset+int64(len(c.Audio))+1, int64(len(audio)))
-			part.absent[channel] = append(part.absent[channel], Gap{FromMS: from / bytesPerMS, UntilMS: (until + bytesPerMS - media.Channels) / bytesPerMS, Reason: Lost, Sides: 1 << channel})
+		if !c.Fits() || c.Offset >= int64(len(audio)) {
+			continue
+		}
+		channel, from, until := c.Offset%media.Channels, start+c.Offset, start+min(c.Offset+int64(len(c.Audio))+1, int64(len(audio)))
+		gap := Gap{FromMS: from / bytesPerMS, UntilMS: (until + bytesPerMS - media.Channels) / bytesPerMS, Reason: Lost, Sides: 1 << channel}
+		if media.MarksLoss(c.Audio) {
+			part.absent[channel] = append(part.absent[channel], gap)
+		} else if gap.Reason = Doubt; media.MarksDoubt(c.Audio) && a.Level >= level.Five {
+			part.doubted[channel] = append(part.doubted[channel], gap)
 		}
 	}
 	sounding := len(bytes.TrimRight(audio, string(rune(media.Absent))))
@@ -195,7 +201,30 @@ func without(gap Gap, others []Gap) (pieces []Gap) {
 }
 
 func (a *Assembly) gaps() []Gap {
-	return slices.SortedStableFunc(slices.Values(slices.Concat(a.marked, a.lost())), byStart)
+	lost := a.lost()
+	return slices.SortedStableFunc(slices.Values(slices.Concat(a.marked, lost, a.doubted(lost))), byStart)
+}
+
+// doubted returns the last of the silences that only their senders vouch for, where no other gap is listed for them. One that
+// ends in the middle of a conversation is that of an anchor which has moved.
+func (a *Assembly) doubted(lost []Gap) (doubted []Gap) {
+	for channel := range media.Channels {
+		var marks []Gap
+		for _, part := range a.parts {
+			marks = append(marks, part.doubted[channel]...)
+		}
+		own := slices.DeleteFunc(slices.Clone(lost), func(g Gap) bool { return g.Sides&(1<<channel) == 0 })
+		listed := joined(slices.Concat(a.marked, own), 0)
+		for _, gap := range joined(marks, 0) {
+			follows := func(next Gap) bool { return next.UntilMS > gap.FromMS && next.FromMS <= gap.UntilMS+leastUnheardMS }
+			if gap.UntilMS+leastUnheardMS >= a.recording.LengthMS || slices.ContainsFunc(listed, follows) {
+				doubted = append(doubted, without(gap, listed)...)
+			}
+		}
+	}
+	doubted = slices.DeleteFunc(doubted, func(g Gap) bool { return g.UntilMS-g.FromMS < leastUnheardMS })
+	slices.SortStableFunc(doubted, byStart)
+	return doubted[max(0, len(doubted)-maxLost):]
 }
 
 // lost returns where sound is absent though no mark says so.

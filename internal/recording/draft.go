@@ -29,10 +29,11 @@ const (
 	Excluded               // A phone that is never recorded took part.
 	Codec                  // The ends used one that cannot be decoded.
 	Lost                   // It never arrived, or was not stored.
+	Doubt                  // A party announced silence, and nothing showed afterwards that it kept to that. It needs level 5.
 )
 
 func (r Reason) String() string {
-	return [...]string{"", "pause", "stop", "hold", "excluded", "codec", "lost"}[min(r, Lost)]
+	return [...]string{"", "pause", "stop", "hold", "excluded", "codec", "lost", "doubt"}[min(r, Doubt)]
 }
 
 // Mark begins a stretch, which lasts until the next.
@@ -130,6 +131,14 @@ func (d *Draft) Postpone(until time.Time) {
 	if last := &marks[len(marks)-1]; last.Reason == None && ms-last.MS >= leastGapMS {
 		last.MS, d.Marks = ms, marks
 	}
+}
+
+// Prolong says that the stretch before the present one lasted until a later time, and returns how much later that is.
+func (d *Draft) Prolong(until time.Time) time.Duration {
+	last := &d.Marks[len(d.Marks)-1]
+	more := max(0, int64(media.InstantOf(until)-d.At)-last.MS)
+	last.MS += more
+	return time.Duration(more) * time.Millisecond
 }
 
 // leastUnheardMS is how closely the time of a party's leaving is known.

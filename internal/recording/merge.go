@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/ledger/outbox"
 	"stayline/internal/media"
@@ -23,18 +24,22 @@ type Merger struct {
 }
 
 // Merge takes a part's file, which is nil if it has none, and its contents. It returns nil if the chunks add nothing.
-func (r Recording) Merge(id sounds.ID, file *sounds.File, stored []byte, late []sounds.Chunk) *Merger {
-	a := &Assembly{recording: r, parts: partsFor(r.LengthMS), unheard: slices.Clone(r.Unheard)}
+func (r Recording) Merge(reached level.Level, id sounds.ID, file *sounds.File, stored []byte, late []sounds.Chunk) *Merger {
+	a := &Assembly{Level: reached, recording: r, parts: partsFor(r.LengthMS), unheard: slices.Clone(r.Unheard)}
 	if int(id.Part) >= len(a.parts) {
 		return nil
 	}
-	a.marked = slices.DeleteFunc(slices.Clone(r.Gaps), func(gap Gap) bool { return gap.Reason == Lost })
+	a.marked = slices.DeleteFunc(slices.Clone(r.Gaps), func(gap Gap) bool { return gap.Reason == Lost || gap.Reason == Doubt })
 	audio := a.Join(id, append(slices.Clone(late), sounds.Chunk{Epoch: math.MaxUint32, Audio: stored}))
 	filled := filledIn(stored, audio, int64(id.Part)*media.PartBytes/bytesPerMS)
 	for _, gap := range r.Gaps {
 		for channel := range media.Channels {
-			if own := (Gap{FromMS: gap.FromMS, UntilMS: gap.UntilMS, Reason: Lost, Sides: 1 << channel}); gap.Reason == Lost && gap.Sides&own.Sides != 0 {
+			switch own := (Gap{FromMS: gap.FromMS, UntilMS: gap.UntilMS, Reason: gap.Reason, Sides: 1 << channel}); {
+			case gap.Sides&own.Sides == 0:
+			case gap.Reason == Lost:
 				a.unheard = append(a.unheard, without(own, filled)...)
+			case gap.Reason == Doubt:
+				a.parts[0].doubted[channel] = append(a.parts[0].doubted[channel], own)
 			}
 		}
 	}

@@ -151,14 +151,14 @@ type CallRecording struct {
 	At       time.Time    `json:"at" doc:"When the file begins."`
 	LengthMS int64        `json:"length_ms"`
 	LostMS   int64        `json:"lost_ms" doc:"The length of the gaps whose reason is lost."`
-	Gaps     []ListedGap  `json:"gaps" doc:"The stretches in which the file lacks speech."`
+	Gaps     []ListedGap  `json:"gaps" doc:"The stretches in which the file lacks speech, or may if the reason is doubt."`
 }
 
 // ListedGap is a Gap in a CallRecording.
 type ListedGap struct {
 	OffsetMS int64  `json:"offset_ms"`
 	LengthMS int64  `json:"length_ms"`
-	Reason   string `json:"reason" enum:"pause,stop,hold,excluded,codec,lost"`
+	Reason   string `json:"reason" enum:"pause,stop,hold,excluded,codec,lost,doubt"`
 	Channel  string `json:"channel" enum:"caller,callee,both"`
 }
 

@@ -7,7 +7,6 @@ import "testing"
 // Each of these fails: see journal/bugs/rare-seeds-of-level-4.md.
 func TestRareSeedsThatStillFail(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{"a re-INVITE follows the stray BYE of its dialog": {9290011825}})
-	replaySeeds(t, DrawRecorded, map[string][]uint64{"a recording stops while a REFER is being saved": {9280004593, 9280005625}})
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"an heir rings a callee anew after an outage, and is lost": {9280005229},
 		"a callee that answered in vain waits through a partition": {9280002060},

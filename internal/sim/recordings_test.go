@@ -11,6 +11,7 @@ func TestEveryStepOfARecordedCall(t *testing.T) {
 func TestRecordedSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawRecorded, map[string][]uint64{"an anchor that the heir did not know of recorded in a pause": {61010796}})
 	replaySeeds(t, DrawRecorded, map[string][]uint64{"a resume began the announcement again": {9272000137, 9272000369, 9272000809, 9272000829, 9272001019}})
+	replaySeeds(t, DrawRecorded, map[string][]uint64{"a recording stopped while a REFER was being saved": {9280004593, 9280005625}})
 }
 
 // No step of the consultation came between its resume and the join, which dated that resume by the other call's last messages.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"stayline/internal/call/coding"
+	"stayline/internal/media"
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
 )
@@ -35,11 +36,13 @@ type Far struct {
 	Anchor, Spare netip.AddrPort
 	// Music is what it has this end hear while it holds; nil for the call's.
 	Music *string
+	// Tone is the ringing that it hears in place of this end.
+	Tone media.Tone
 }
 
 // AsFar returns the leg as the other of a pair sees it.
 func (l *Leg) AsFar() Far {
-	far := Far{Source: OtherEnd, Answered: l.State == Up, Session: l.Session, Asked: l.Out != nil, Emergency: l.Place.Emergency, Music: l.Audio.Music}
+	far := Far{Source: OtherEnd, Answered: l.State == Up, Session: l.Session, Asked: l.Out != nil, Emergency: l.Place.Emergency, Music: l.Audio.Music, Tone: l.Audio.Tone}
 	if l.In != nil {
 		far.Offered = l.In.Offer.Codecs
 	}

@@ -51,6 +51,8 @@ func (l *Leg) sound(far *Far, music string, codecs sdp.Codecs) media.Music {
 	switch {
 	case l.Audio.Tone != media.NoTone && payloadType != media.Silence:
 		return media.Music{On: l.State == Up && (far.Source == Nothing || far.Answered), Tone: l.Audio.Tone, PayloadType: payloadType, Dynamic: dynamic}
+	case far.Tone != media.NoTone && far.Answered && l.State == Up && payloadType != media.Silence: // A transferor does not overhear the wait.
+		return media.Music{On: true, Tone: far.Tone, PayloadType: payloadType, Dynamic: dynamic}
 	case far.Source == Nothing && l.State != Up || far.Source != Nothing && !far.Session.Holding:
 		return media.Music{}
 	case far.Music != nil:

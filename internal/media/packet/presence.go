@@ -35,6 +35,15 @@ func (p *Presence) Sign(at time.Duration) {
 	}
 }
 
+// Unproved returns for how long nothing has come from an end, if that is longer than it has paused between signs, or else 0.
+// It may be silent or cut off.
+func (p *Presence) Unproved(now time.Duration) time.Duration {
+	if silence := now - p.heard; p.heard != 0 && silence > p.longest+breakTime {
+		return silence
+	}
+	return 0
+}
+
 // Missed returns for how long nothing has come from an end from which something was due, or else 0.
 func (p *Presence) Missed(now time.Duration) time.Duration {
 	silence := now - p.heard

@@ -109,6 +109,23 @@ func TestAFinalSilenceIsListedUnlessItsSenderGoesOnReporting(t *testing.T) {
 	}
 }
 
+func TestAFinalSilenceAfterComfortNoiseAloneIsInDoubt(t *testing.T) {
+	for speaksAgain, want := range map[int]string{240: "[]", 250: "[{220 4780 doubt caller}]"} {
+		synctest.Test(t, func(t *testing.T) {
+			made, _ := converse(t, func(frame int, near *sender, said func(packet.RTP)) {
+				if frame == 10 {
+					said(near.next(frame, typeComfortNoise, 1))
+				} else if frame < 10 || frame >= speaksAgain {
+					said(near.next(frame, media.TypePCMU, frameSize))
+				}
+			})
+			if shown := made.Shown(); fmt.Sprint(shown.Gaps) != want || shown.LostMS > 0 {
+				t.Errorf("the gaps are %v", shown.Gaps)
+			}
+		})
+	}
+}
+
 func TestARecordingThatBeginsInASilenceListsOnlyWhatWasLost(t *testing.T) {
 	for lost, want := range map[uint16]string{0: "[]", 50: "[{0 2000 lost caller}]"} {
 		synctest.Test(t, func(t *testing.T) {

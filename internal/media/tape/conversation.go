@@ -201,8 +201,16 @@ func (c *Conversation) markFinalSilence() {
 	defer c.mu.Unlock()
 	now := time.Since(c.zero)
 	for i := range c.channels {
-		if from := int64((now - min(c.senders[i].Missed(now), longestMissed)) / sampleTime); c.channels[i].covered > c.channels[i].reached {
-			c.channels[i].mark(span{from, int64(now / sampleTime)})
+		last := func(length time.Duration) span {
+			return span{int64((now - min(length, longestMissed)) / sampleTime), int64(now / sampleTime)}
+		}
+		switch missed := c.senders[i].Missed(now); {
+		case c.channels[i].covered <= c.channels[i].reached:
+		case missed > 0:
+			c.channels[i].mark(last(missed))
+		default:
+			doubted := last(c.senders[i].Unproved(now))
+			c.store(c.chunk.DoubtMarks(i, doubted.from, doubted.until))
 		}
 	}
 	c.channels[c.far()].mark(c.lacking)

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
@@ -64,6 +65,7 @@ func recordFrames(t *testing.T, each func(frame int, c *Conversation)) (recordin
 		chunks = append(chunks, sounds.ChunkOf(chunk))
 	}
 	assembly := draft.Assemble(time.Now())
+	assembly.Level = level.Highest
 	if !assembly.Ended(chunks) || assembly.Ended(chunks[:len(files.chunks)]) {
 		t.Error("the mark does not say when the chunks have ended")
 	}

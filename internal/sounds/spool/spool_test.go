@@ -17,6 +17,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
@@ -105,7 +106,7 @@ func (m *members) Merge(ctx context.Context, id sounds.ID, chunks []sounds.Chunk
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	file := m.made[id]
-	if merged := file.Merge(id, &file.File, file.audio, chunks); merged != nil {
+	if merged := file.Merge(level.Highest, id, &file.File, file.audio, chunks); merged != nil {
 		file.Recording, _ = recording.Read(merged.Txn(notes.Note{}, time.Now(), false).Put[0])
 		file.audio = merged.Audio
 	}

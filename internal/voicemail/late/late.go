@@ -125,7 +125,7 @@ func (m Merger) intoRecording(ctx context.Context, note notes.Note, file *sounds
 		}
 	}
 	r, _ := recording.Read(note)
-	merged := r.Merge(id, file, stored, chunks)
+	merged := r.Merge(m.Level(), id, file, stored, chunks)
 	if merged == nil {
 		return nil
 	}

@@ -212,17 +212,23 @@ func TestEndWhoseReportsStopIsStillAsked(t *testing.T) {
 	})
 }
 
-func TestRecordDoesNotWaitLongForATalkingEndThatIgnoresOurBye(t *testing.T) {
-	scripted(t, func(w *world) {
-		_, b := w.connect(w.phone("100"), outside, w.carrier("first"))
-		w.wait(3 * time.Second)
-		desk := w.ends[0]
-		desk.hidden, desk.Flow.Remote, desk.flows = true, netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000), nil
-		b.HangUp()
-		expect(w, "that there is a record", w.until(1500*time.Millisecond, func() bool { return len(w.records) > 0 }), true)
-		near(w, "the billed time", w.records[0].BillableMS, 4*time.Second)
-		desk.hidden = false
-	})
+func TestRecordWaitsForAnEndThatIgnoresOurByeOnlyWhileThatTalks(t *testing.T) {
+	for talksOn, waits := range map[time.Duration]time.Duration{0: 2500 * time.Millisecond, 10 * time.Second: 12500 * time.Millisecond, time.Minute: 32500 * time.Millisecond} {
+		scripted(t, func(w *world) {
+			a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+			w.wait(3 * time.Second)
+			desk := w.ends[0]
+			desk.hidden, desk.Flow.Remote, desk.flows = true, netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000), nil
+			b.HangUp()
+			w.after(talksOn, func() { a.State = calltest.Down })
+			expect(w, "that there is a record", w.until(waits, func() bool { return len(w.records) > 0 }), true)
+			r := w.records[0]
+			near(w, "the billed time", r.BillableMS, 4*time.Second)
+			near(w, "the phone's leg", r.Legs[0].BillableMS, 4*time.Second+min(talksOn, 32*time.Second))
+			expect(w, "that the leg has a doubt", r.Legs[0].DoubtMS > 0, talksOn > waits)
+			desk.hidden = false
+		})
+	}
 }
 
 func TestMutedPhoneThatIsLocalToItsHeirIsLeftAlone(t *testing.T) {

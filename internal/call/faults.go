@@ -354,6 +354,7 @@ func (s faults) withdrawLateTransfer() {
 func (s faults) withheld(e Withheld) {
 	if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Anchor == e.Anchor && l.State == leg.Clearing }); l != nil {
 		l.Queue.Prolong(s.Now)
+		l.Life.Postpone(s.Now)
 	}
 }
 

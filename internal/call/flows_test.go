@@ -21,6 +21,8 @@ func TestPhoneThatNeverReconnectsKeepsItsAudioAndGetsOneRecord(t *testing.T) {
 		w.wait(5 * time.Minute)
 		w.talks(a, b)
 		a.HangUp()
+		w.wait(time.Second)
+		b.State = calltest.Down // Its user hears nothing more.
 		near(w, "the billed time", w.recordOf(a).BillableMS, 304*time.Second)
 		desk.Off = true
 	})

@@ -33,3 +33,15 @@ func TestACallWhoseEndIsNeverFoundIsClearedUnbilled(t *testing.T) {
 		})
 	}
 }
+
+func TestListenerWhoseAudioLaterHasNowhereToGoIsBilledForWhatItHeard(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a := desk.Dial(outside)
+		w.rings(w.carrier("first")).Answer()
+		w.wait(25 * time.Second)
+		w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Unfound: 5 * time.Second, Listened: time.Minute}})
+		near(w, "the bill", w.recordOf(a).BillableMS, 20*time.Second)
+	})
+}

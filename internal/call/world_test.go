@@ -135,6 +135,7 @@ type hosted struct {
 // anchor is what a relay knows of one end. It is lost with the call's owner.
 type anchor struct {
 	heardAt, reportAt time.Time
+	openedAt, beganAt time.Time
 	flowing, greeted  bool
 	player
 }
@@ -549,14 +550,14 @@ func (w *world) listen() {
 func (w *world) hear(h *hosted, spec media.Spec) *anchor {
 	a := h.heard[spec.Anchor]
 	if a == nil {
-		a = &anchor{reportAt: w.now.Add(media.ReportEvery)}
+		a = &anchor{openedAt: w.now, reportAt: w.now.Add(media.ReportEvery)}
 		h.heard[spec.Anchor] = a
 	}
 	for _, e := range w.ends {
 		if !e.Off && !e.silent && slices.ContainsFunc(e.Calls, func(c *calltest.Call) bool {
 			return c.State == calltest.Up && cmp.Or(e.latched, c.Server.Anchor) == spec.Anchor && !c.Held
 		}) {
-			a.heardAt = w.now
+			a.heardAt, a.beganAt = w.now, cmp.Or(a.beganAt, w.now)
 		}
 	}
 	return a
@@ -566,7 +567,7 @@ func (w *world) hear(h *hosted, spec media.Spec) *anchor {
 func (w *world) report(h *hosted, spec media.Spec) {
 	a, r := w.hear(h, spec), media.Report{Anchor: spec.Anchor, Learnt: spec.Learnt, At: w.now}
 	if r.Heard = !a.heardAt.IsZero(); r.Heard {
-		r.Quiet = w.now.Sub(a.heardAt)
+		r.Quiet, r.Began, r.Listened = w.now.Sub(a.heardAt), w.now.Sub(a.beganAt), w.now.Sub(a.openedAt)
 	}
 	if r.Flowing() {
 		r.Packets, r.Lost, r.Jitter = 248, 2, 3*time.Millisecond

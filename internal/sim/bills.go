@@ -85,8 +85,8 @@ func (j *judge) checkBills(record records.Record) {
 			j.world.fail("%v was billed %d ms, though it answered after it was cancelled", e, legs[i].BillableMS)
 		}
 	}
-	callLeft, left := j.endings(ends, record, j.leaving)
-	callKnown, known := j.endings(ends, record, j.knownLeaving)
+	callLeft, left := j.endings(ends, record, j.leaving, false)
+	callKnown, known := j.endings(ends, record, j.knownLeaving, true)
 	unseen := slices.ContainsFunc(ends, func(e *end) bool { return !j.leavingWitnessed(e, record) })
 	check := func(what any, billedMS, doubtMS int64, t truth) {
 		if record.Cause == "internal_error" { // A call that takes no more steps cannot ask its witnesses.
@@ -108,9 +108,9 @@ func (j *judge) checkBills(record records.Record) {
 	}
 }
 
-// endings returns when a call and each of its legs ended, given when each end left. A leg may end with the call, its
-// transfer or its BYE.
-func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, records.Record) span) (call span, legs []span) {
+// endings returns when a call and each of its legs ended, given when each end left. A leg that we clear lasts until it has our BYE.
+// With withCall set it may end with the call too, as a bill may whose doubt covers the rest.
+func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, records.Record) span, withCall bool) (call span, legs []span) {
 	// The leg that went on in another call left this one then.
 	left, from, to := j.joinedAway(record), j.joinedAway(record), j.joinedAway(record)
 	for _, e := range ends {
@@ -136,8 +136,11 @@ func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, r
 	}
 	call = span{secondLast(from), secondLast(to)}
 	for i, e := range ends {
+		if e.dismissedAt != 0 { // The operator's order ends the call, and only our BYE the leg.
+			legs[i] = span{sinceStart(e.End.Ended), sinceStart(e.End.Ended)}
+		}
 		trouble, troubled := j.troubleAt(e, e.left())
-		if e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.
+		if withCall && (e.Cause == trace.RemoteBye || troubled && e.left() > over) { // Our BYE may be long on its way.
 			legs[i].from = min(legs[i].from, call.from)
 		}
 		if troubled && !e.Caller && (e.Cause == trace.RemoteBye || j.wasCancelled(e)) && !j.bridged(e) {

@@ -77,7 +77,7 @@ func (j *judge) checkLegs(record records.Record) {
 		if cmp.Or(leg.Tenant, record.Tenant) != tenant || tenant != record.Tenant && record.ReachedAt(tenant) == nil || (leg.Trunk != "") != (e.party.Party.Trunk >= 0) {
 			j.world.fail("the dialog of %v is billed as %+v, in a record of %s", e, leg, record.Tenant)
 		}
-		if billed, most := time.Duration(leg.BillableMS)*time.Millisecond, j.leftBy(e)-sinceStart(e.Answered); leg.DoubtMS == 0 && billed > most+billingError && !j.world.plan.Unfinished {
+		if billed, most := time.Duration(leg.BillableMS)*time.Millisecond, max(j.leftBy(e), sinceStart(e.End.Ended))-sinceStart(e.Answered); leg.DoubtMS == 0 && billed > most+billingError && !j.world.plan.Unfinished {
 			j.world.fail("%v was billed %v, and lasted %v", e, billed, most)
 		}
 		if stays := slices.DeleteFunc(slices.Clone(record.Queues), func(v records.Visit) bool { return v.SIPCallID != leg.SIPCallID }); len(stays) > 1 {

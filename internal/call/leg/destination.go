@@ -90,11 +90,14 @@ func (d *Destination) failed(s Side) {
 	}
 }
 
-// giveUpUnfound ends the call of an end that can neither hear nor be heard, and never could. It then lasted no longer than
-// until that end's answer, and so is not billed. An emergency service still learns who is calling.
+// giveUpUnfound ends the call of an end that has never been heard, and cannot hear. It lasted until audio for that end first had
+// nowhere to go, and is not billed if that was as it answered. An emergency service still learns who is calling.
 func (a *Audio) giveUpUnfound(s Side, unfound time.Duration) {
 	everHeard := a.Quality.Packets > 0 || a.Learnt.Source.IsValid()
 	if start := s.Life.Start(); s.State == Up && !everHeard && min(unfound, s.Now.Sub(start)) >= namePatience && !s.Call.Status().Emergency {
+		if lost := s.Now.Add(-unfound); lost.Sub(start) >= namePatience {
+			start = lost
+		}
 		s.Call.Departed(s.Leg, routing.AudioLost, wiretime.Arrival(start))
 	}
 }

@@ -105,6 +105,9 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 	if res.IsProvisional() {
 		s.Life.Rang(s.arrival(e))
 	}
+	if res.IsSuccess() && s.Calling() && !s.Session.Remote.Known() {
+		s.Life.DescribedByAnswer()
+	}
 	if res.IsSuccess() && s.Calling() && e.givenUp(s.Now) { // It was kept through an outage, and the callee has given up its ACK.
 		if s.Place.Emergency {
 			s.Call.Redial(s.Leg)

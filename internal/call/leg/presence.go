@@ -141,10 +141,9 @@ func (s Presence) settleNews() {
 // Inquire asks whom the leg's open bill wants asked, and reports whether that can be closed.
 func (s Presence) Inquire() (settled bool) {
 	lasting := s.datagrams() || s.IsPhone() && !s.Life.Severed // A carrier's BYE may take a connection of its own.
-	queued := s.Queue.holdsBye()
 	next := s.Life.Inquire(s.Now, liveness.Ways{
 		Anchor: s.View.Reachable(s.Audio.Anchor.Addr()), End: !s.Path.Searching(), Direct: lasting && !s.Path.Lost() && !s.Path.Guessed,
-		Absent: !s.datagrams() && s.Path.Lost(), Untold: s.NeedsBye || queued, Queued: queued, Again: s.Queue.repeatsBye(),
+		Absent: !s.datagrams() && s.Path.Lost(), Untold: s.NeedsBye, Backlog: s.Backlog,
 		LateStart: slices.ContainsFunc(s.Call.Legs(), func(l *Leg) bool { return l.Life.StartsLate() }),
 	})
 	s.NoteIf(next.Save, Witnessed)

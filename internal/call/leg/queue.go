@@ -38,8 +38,6 @@ type request struct {
 	heldUntil time.Time
 	// early says that it left before the ACK of the caller's 200, which it may therefore have overtaken.
 	early bool
-	// withdrawn says that the end may have had it under an earlier CSeq.
-	withdrawn bool
 	// standsIn says that it is an empty INFO in place of OPTIONS.
 	standsIn bool
 }
@@ -54,16 +52,6 @@ func (q *Queue) Full() bool { return len(*q) >= maxQueued }
 
 func (q *Queue) drop(methods ...sipgo.RequestMethod) {
 	*q = slices.DeleteFunc(*q, func(r *request) bool { return slices.Contains(methods, r.role()) })
-}
-
-// holdsBye reports whether a BYE has never been sent.
-func (q *Queue) holdsBye() bool {
-	return slices.ContainsFunc(*q, func(r *request) bool { return r.role() == sipgo.BYE && r.Seq == 0 && !r.withdrawn })
-}
-
-// repeatsBye reports whether a BYE goes again that an earlier owner may have sent.
-func (q *Queue) repeatsBye() bool {
-	return slices.ContainsFunc(*q, func(r *request) bool { return r.role() == sipgo.BYE && r.withdrawn })
 }
 
 // head returns the first request, or nil.
@@ -110,7 +98,7 @@ func (q *Queue) withdraw() {
 	if r := q.head(); r.Method == sipgo.INFO || r.Method == sipgo.OPTIONS {
 		q.pop()
 	} else {
-		r.Client, r.Credentials, r.withdrawn = txn.Client{Method: r.Method}, credentials{}, true
+		r.Client, r.Credentials = txn.Client{Method: r.Method}, credentials{}
 	}
 }
 

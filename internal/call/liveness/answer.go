@@ -40,7 +40,7 @@ type Answer struct {
 	// inheritedAt is when this owner's first copy of the 200 left. The last may have been lost before its own had.
 	inheritedAt wiretime.Time
 	ackedAt     time.Time // When the first message came that shows it.
-	// byEarlyMedia says that this owner had the first sign, and that it was the audio of a caller with early media.
+	// byEarlyMedia says that the first sign is this owner's, and is only audio that went on from early media.
 	byEarlyMedia bool
 }
 
@@ -76,11 +76,12 @@ func (e *Evidence) ReportOfLostAnchor(r media.Report) {
 	}
 }
 
-// answerShown prefers a caller's ACK to its early media if the 200 left just as a fault ended, and so may have lost copies.
-// Holding the ACK back gains the caller no more than longestHoldUp.
+// answerShown prefers a caller's ACK to its early media, which goes on whether or not it has the 200. Holding the ACK back gains
+// the caller no more than longestHoldUp, and nothing without a fault if it does so for longer.
 func (e *Evidence) answerShown() time.Time {
 	a := &e.Answer
-	if !a.byEarlyMedia || a.witnessed || a.ackedAt.IsZero() || a.Given.Sub(e.Back()) > Precision || e.Back().Sub(a.Given) > closeEnough {
+	withheld := a.ackedAt.Sub(a.Shown) > longestHoldUp && a.Given.Sub(e.Back()) > Precision
+	if !a.byEarlyMedia || a.witnessed || a.ackedAt.IsZero() || withheld || e.Back().Sub(a.Given) > closeEnough {
 		return a.Shown
 	}
 	return txn.Earliest(a.ackedAt, a.Shown.Add(longestHoldUp))
@@ -92,6 +93,9 @@ func (w *Watch) CalleeAnswered(now time.Time) {
 	w.probes.last.light, w.probes.previous.light, w.probes.unanswered = true, true, Request{}
 	w.probes.last.closed = true
 }
+
+// DescribedByAnswer says that a callee which is answering has offered no early media.
+func (e *Evidence) DescribedByAnswer() { e.ringing.undescribed = true }
 
 // AnswerArrived takes the arrival of any copy of a callee's 200. The first may have waited through a fault, or at
 // another server.
@@ -113,6 +117,11 @@ func (e *Evidence) allowForDelay() {
 	a := e.Answer.arrival
 	if a == nil {
 		return
+	}
+	// Audio from before a 200 that had the first description shows that the network lost that, if the gap is one of its timer's.
+	gap := a.At.Sub(e.audio.latest.first)
+	if e.ringing.undescribed && !e.audio.latest.first.IsZero() && gap > Precision && (a.Stream || (gap-nearestCopy(gap)).Abs() < runSlack) {
+		e.Answer.Delay = max(e.Answer.Delay, gap)
 	}
 	trouble, over := a.After, a.At.Add(-a.Calm)
 	if a.Late && !e.RangAt.IsZero() && over.Sub(txn.Latest(trouble.To, e.signal.endOfThoseBefore(a.At))) > txn.T1 {
@@ -169,11 +178,8 @@ func (w *Watch) Sent(at time.Time) {
 	if q := w.inquiry; q != nil && txn.Due(q.steppedAt, at.Add(-txn.T1)) {
 		q.readBy = at.Add(closeEnough)
 	}
-	if q := w.inquiry; q != nil && !q.untoldAt.IsZero() {
-		if at.Sub(q.untoldAt) > answerTrip { // The end stays in its dialog until it has our BYE.
-			raise(&w.GoneBy, at)
-		}
-		q.untoldAt = time.Time{}
+	if q := w.inquiry; q != nil && q.steppedAt.Equal(w.probes.last.at) {
+		raise(&q.sentAt, at)
 	}
 	if w.ringing.cancelUnsent {
 		w.CancelledAt, w.ringing.cancelUnsent = txn.Latest(w.CancelledAt, at), false
@@ -212,11 +218,21 @@ func (e *Evidence) heard(h hearing) {
 	if e.Answer.EarlyMedia && !e.Answer.witnessed {
 		raise(&first, e.Answer.inheritedAt.Earliest())
 	}
-	if e.Answered() && !h.last.Before(first) && h.last.After(e.Answer.Given) {
-		e.Answer.byEarlyMedia = e.Answer.byEarlyMedia || e.Answer.EarlyMedia && !e.Confirmed()
+	if a := &e.Answer; e.Answered() && !h.last.Before(first) && h.last.After(a.Given) {
+		if a.EarlyMedia && !a.witnessed && (!e.Confirmed() || first.Before(a.Shown)) {
+			a.byEarlyMedia, a.ackedAt = true, txn.Earliest(a.ackedAt, e.shownByMessage())
+		}
 		lower(&e.Answer.Shown, first)
 		e.allowForDelay()
 	}
+}
+
+// shownByMessage returns the first sign, if that is no audio. An heir takes the stored one for that.
+func (e *Evidence) shownByMessage() time.Time {
+	if e.Answer.byEarlyMedia {
+		return time.Time{}
+	}
+	return e.Answer.Shown
 }
 
 // startInDoubt reports whether the anchor may know of an earlier start.
@@ -230,7 +246,7 @@ func (e *Evidence) StartsLate() bool { return e.Answered() && (e.startInDoubt() 
 // start allows for a callee's first 200, or a caller's first sign, that a fault may have lost.
 func (e *Evidence) start() Moment {
 	m := Moment{e.Start(), e.Start(), e.latestStart()}
-	if txn.Latest(e.Back(), e.audio.latest.since, e.audio.lapses.end()).After(e.Answer.Given) && !e.Answer.witnessed {
+	if (e.Answer.EarlyMedia || txn.Latest(e.Back(), e.audio.latest.since, e.audio.lapses.end()).After(e.Answer.Given)) && !e.Answer.witnessed {
 		m.Earliest = e.Answer.Given
 	}
 	m.Earliest = m.Earliest.Add(-e.Answer.Delay)

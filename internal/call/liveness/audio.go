@@ -104,6 +104,9 @@ func (a *audio) stoppedAt() time.Time {
 	return a.latest.last
 }
 
+// unheard reports whether no anchor is known to have had a packet.
+func (a *audio) unheard() bool { return !a.latest.flowing && a.latest.last.IsZero() }
+
 // quiet reports whether audio that the end has sent, and should be sending, has stopped.
 func (a *audio) quiet() bool {
 	unheard := a.lostByHolder() && a.unheardAt.After(a.heldAt) && (a.latest.flowing || !a.lastAt.IsZero())

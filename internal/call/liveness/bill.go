@@ -85,7 +85,9 @@ func (e *Evidence) end() Moment {
 	if e.GoneBy.Sub(m.At) < closeEnough {
 		m.At = e.GoneBy
 	}
-	raise(&m.Earliest, e.echo())
+	if raise(&m.Earliest, e.echo()); e.found(untold) && !e.found(saidBye) && e.bye.disownedAt.IsZero() {
+		m.Latest = m.Latest.Add(txn.Timeout)
+	}
 	if e.found(saidBye) { // Else it may have gone without a word.
 		raise(&m.Earliest, e.presumed())
 	}
@@ -97,6 +99,10 @@ func (e *Evidence) end() Moment {
 	if a, between := e.bye.first(), m.Latest.Add(closeEnough-Precision); a != nil && a.Stream && !e.handedAt.IsZero() && a.After.From.Equal(e.handedAt) &&
 		e.Touch() == InTouch && m.Latest.Sub(m.At) > Precision && between.Sub(m.Earliest) <= presumedFreely {
 		m.At = between
+	}
+	// Our BYE or its answer was lost or held up. The middle halves the error.
+	if gap := m.Latest.Sub(m.Earliest); m.Earliest.Equal(e.ToldAt) && !e.found(saidBye) && gap > 0 && gap < 2*Precision {
+		m.At = m.Earliest.Add(gap / 2)
 	}
 	lower(&m.Earliest, m.At)
 	return m
@@ -134,12 +140,15 @@ func (e *Evidence) mayHaveHeld(stop time.Time) bool {
 	return e.Back().After(lastCopy) || !e.found(wordless) && txn.Latest(e.GoneBy, e.bye.disownedAt).After(lastCopy)
 }
 
-// mayHaveHungUp reports whether the end's BYE, if any came, can have been sent at the given time. One whose every copy is out of step
-// with that follows a first mute.
+// mayHaveHungUp reports whether the end's BYE, if any came, is in step with a hang-up at the given time. Otherwise it may have
+// muted then. A connection keeps no step, so only a probe can show that it held the BYE up, and none leaves in a fault.
 func (e *Evidence) mayHaveHungUp(at time.Time) bool {
 	return len(e.bye.copies) == 0 || slices.ContainsFunc(e.bye.copies, func(a Arrival) bool {
 		age := a.At.Sub(at)
-		return a.Stream || a.Detoured || !a.readAtOnce() || (age-nearestCopy(age)).Abs() < txn.T1
+		if a.Stream {
+			return age < Precision || !slices.ContainsFunc(e.signal, func(l lapse) bool { return l.From.Sub(at) < datingError && l.To.Sub(at) > Precision })
+		}
+		return a.Detoured || !a.readAtOnce() || (age-nearestCopy(age)).Abs() < txn.T1
 	})
 }
 
@@ -152,8 +161,8 @@ func (e *Evidence) shown() time.Time { return txn.Latest(e.Seen, e.hungUpAt()) }
 
 // proved adds the time in which its anchor would have reported a stop. That of an end that holds says nothing.
 func (e *Evidence) proved() time.Time {
-	if until, _ := e.flowedUntil(); e.audio.expected {
-		return txn.Latest(e.shown(), until)
+	if until, _ := e.flowedUntil(); e.audio.expected && !until.IsZero() {
+		return txn.Latest(e.shown(), txn.Earliest(until, e.ToldAt))
 	}
 	return e.shown()
 }
@@ -161,7 +170,7 @@ func (e *Evidence) proved() time.Time {
 // presumed returns until when an end that is out of touch would have been heard to hang up, or zero.
 func (e *Evidence) presumed() time.Time {
 	if l := e.lostWithBye(); l.presumed && !e.found(wordless) && !e.stoppedBefore(l.at) {
-		return l.at
+		return txn.Earliest(l.at, e.ToldAt)
 	}
 	return time.Time{}
 }

@@ -56,6 +56,9 @@ func (e *Evidence) dates(a *Arrival) bool {
 	if a.InOrder && touch != InTouch && e.tried.After(back) && !e.tried.Before(e.ignored) && (!a.Late || a.At.Sub(e.tried) < a.Calm) && !a.Detoured {
 		return true
 	}
+	if lost := e.lost(); lost.presumed && !a.Late && a.At.Sub(lost.at) < datingError { // A later fault takes nothing back.
+		return true
+	}
 	// A datagram that came well before an outage ended was taken by a server that was running. One from an end that was
 	// there after the outage was not delayed by it.
 	afterOutage := (e.Missing() || back.Sub(lostAt) > txn.T1) && !a.At.Before(lostAt) && back.Sub(a.At) < LongOutage && e.Seen.Sub(back) < closeEnough

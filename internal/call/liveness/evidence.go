@@ -40,7 +40,9 @@ type Evidence struct {
 	Answer Answer
 	// Seen only rises. It is the last proof that the end was in the call.
 	Seen time.Time
-	// GoneBy only falls. The end had left by then, or was taken out of the call. It is zero until either.
+	// ToldAt is the soonest that our BYE can have reached it. It is zero until the end leaves its call.
+	ToldAt time.Time `level:"5"`
+	// GoneBy is when the end first showed that its dialog was over, or was given up. ToldAt stands in for that meanwhile.
 	GoneBy time.Time
 	// Rerouted says that its service address is gone. An end that sends everything to its outbound proxy, whatever
 	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
@@ -93,6 +95,8 @@ const (
 	saidBye
 	// wordless says that it sent no BYE, though one would have come after any fault. So the lack of one shows nothing.
 	wordless
+	// untold says that it was given up while our BYE had no answer. It may yet get that.
+	untold
 )
 
 func (e *Evidence) found(f finding) bool { return e.findings&f != 0 }

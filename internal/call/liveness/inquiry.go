@@ -59,11 +59,9 @@ type inquiry struct {
 	parting parting
 	// cleared says that it may have accepted the BYE of an owner that was lost, and then sends none.
 	cleared bool
-	// untoldAt is the time of the last step, if our BYE had not left before that.
-	untoldAt time.Time
-	// queued says that our BYE then waited behind another request, and again that it repeated an earlier owner's.
-	queued, again bool
-	// steppedAt is that of any last step. What came during its save, if that was slow, has been read by readBy.
+	// sentAt is when the last request left.
+	sentAt time.Time
+	// steppedAt is the time of the last step. What came during its save, if that was slow, has been read by readBy.
 	steppedAt, readBy time.Time
 
 	due     time.Time // When all waiting stops.
@@ -98,6 +96,15 @@ func (q *inquiry) advance(to stage) {
 	}
 }
 
+// goneBy takes a time at which the end's dialog was over. The first replaces the time that stood in for it, unless a round trip
+// explains the difference.
+func (w *Watch) goneBy(at time.Time) {
+	if !w.inquiry.gone() && at.Sub(w.ToldAt) > answerTrip {
+		w.GoneBy = at
+	}
+	lower(&w.GoneBy, at)
+}
+
 // part notes that the dialog is over at the end's side.
 func (q *inquiry) part(how parting, next stage) {
 	q.over, q.spoke, q.parting = true, true, max(q.parting, how)
@@ -106,7 +113,7 @@ func (q *inquiry) part(how parting, next stage) {
 
 // Leave opens the bill of an answered end that is being taken out of its call.
 func (w *Watch) Leave(now time.Time) {
-	w.GoneBy, w.inquiry = now, &inquiry{due: now.Add(billPatience)}
+	w.ToldAt, w.GoneBy, w.inquiry = now, now, &inquiry{due: now.Add(billPatience)}
 	if last := &w.probes.last; w.Touch() == InTouch && w.stack[ByOptions] == (echoes{}) {
 		w.inquiry.ignoresOptions = w.pauses() || last.light && !last.closed && !last.replied && last.by == ByOptions && txn.Due(last.at, now.Add(-tryingTime))
 	}
@@ -134,9 +141,7 @@ func (w *Watch) HungUp(a Arrival, now time.Time) {
 		if w.bye.first() == nil {
 			w.bye.unwatched = w.audio.absent() && a.At.Sub(txn.Latest(w.Seen, w.probes.last.at, w.probes.repliedAt)) > Precision
 		}
-		if q.queued {
-			w.stayUntold(a.At)
-		}
+		w.goneBy(a.At)
 		w.overtake(&a)
 		w.addBye(a, now)
 		w.findings |= saidBye
@@ -197,8 +202,8 @@ func (w *Watch) awaitsCrossingBye(now time.Time, ways Ways) bool {
 		due = w.Back().Add(byeCopies)
 	}
 	switch stop := w.lastStop(); {
-	case !w.Vouched || w.found(saidBye):
-	case w.GoneBy.Sub(w.Known()) < txn.T1:
+	case !w.Vouched || w.found(saidBye) || w.EchoesAny(ByBye):
+	case w.ToldAt.Sub(w.Known()) < txn.T1:
 		w.acceptBye()
 	case mayCome && q.waits(due, now):
 		return true
@@ -218,18 +223,11 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 	if q.byeDue = (time.Time{}); !lost.presumed || !ways.Direct || q.stage != gone || !q.spoke || w.found(saidBye) || q.cleared || w.Rerouted {
 		return false
 	}
-	// One that has accepted our BYE need send none. It has then shown as much as a silent end in touch can.
-	stayed := q.parting == accepted && w.Touch() == Interrupted && (!w.audio.expected || w.pauses())
-	atStake, due := lost.at, txn.Latest(w.Back(), w.GoneBy).Add(twoCopies)
-	if stayed {
-		atStake, due = w.GoneBy, w.Back().Add(twoCopies)
-	}
+	due := txn.Latest(w.Back(), w.GoneBy).Add(twoCopies)
 	testable := (lost.at.Before(w.GoneBy) || q.parting == disowned) && due.Sub(lost.at) < txn.Timeout
 	switch {
-	case !testable && w.Silence != Unwatched || atStake.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
+	case !testable && w.Silence != Unwatched || lost.at.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
 	case q.waits(due, now), !testable:
-	case stayed:
-		w.acceptBye()
 	case w.Silence != Pulsed:
 		w.findings |= wordless
 	}
@@ -263,13 +261,12 @@ func (w *Watch) Cleared() {
 	if q == nil || q.stage != clearing {
 		return
 	}
-	if q.again { // It would have refused a second one.
-		w.stayUntold(w.probes.last.at)
+	if sent := txn.Latest(w.probes.last.at, q.sentAt); sent.Sub(w.ToldAt) > closeEnough {
+		w.ToldAt, w.GoneBy = sent, sent
 	}
-	if w.Touch() == InTouch && !w.Rerouted {
+	w.goneBy(txn.Latest(w.ToldAt, w.probes.repliedAt))
+	if w.Vouched = w.Touch() != InTouch || w.Rerouted; !w.Vouched {
 		w.acceptBye()
-	} else {
-		w.Vouched = w.stack.last().Before(w.GoneBy)
 	}
 	q.part(accepted, gone)
 }
@@ -280,7 +277,7 @@ func (w *Watch) Disowned(came wiretime.Time) {
 	if q == nil {
 		return
 	}
-	lower(&w.GoneBy, came.Earliest())
+	w.goneBy(came.Earliest())
 	if lower(&w.bye.disownedAt, came.Earliest()); w.Touch() == InTouch && !w.Rerouted {
 		w.Silence = Unwatched // No fault that follows says anything of when it went.
 		q.part(disowned, denied)
@@ -303,8 +300,8 @@ type Ways struct {
 	Direct bool // It needs none or has kept its own, and the way to it is known.
 	Absent bool // It has lost its connection, and answered on no other.
 	Untold bool // Our BYE leaves with this step at the earliest.
-	Queued bool // It has so far waited behind another request.
-	Again  bool // It goes again, since an earlier owner's may never have left.
+	// Backlog is at most how long the call's other events have waited. Nothing is given up that fell due in that time.
+	Backlog time.Duration
 	// LateStart says that a bill of its call may begin late, which leaves no part of Precision for an early end.
 	LateStart bool
 }
@@ -329,20 +326,16 @@ type Inquiry struct {
 // Inquire moves an open bill on.
 func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	q := w.inquiry
-	if ways.Queued && !q.queued && q.stage == clearing {
-		q.endDue = now.Add(byePatience)
-	}
-	if q.steppedAt, q.queued, q.again = now, ways.Queued, ways.Again; q.queued {
-		w.stayUntold(now)
-	}
+	q.steppedAt = now
 	w.bye.unwatched = w.bye.unwatched && !ways.LateStart
-	proved := w.GoneBy.Sub(w.shown()) < closeEnough
-	if w.review(now, ways, proved); ways.Untold && !q.gone() {
-		q.untoldAt, next.Save = now, proved
-	}
-	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways) || w.awaitsByeAfterStop(now, ways)
+	w.review(now, ways)
+	next.Save = ways.Untold && !q.gone() && w.proven()
+	drawing := w.awaitsCopy(now)
+	_, testing := w.wantsTest(now) // An echo that it bears out makes every wait needless.
+	awaitsBye := testing || w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways) || w.awaitsByeAfterStop(now, ways)
 	mayDate := drawing && w.undated() && !w.audio.lastAt.IsZero() // Many ends send RTCP as they hang up.
-	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved || mayDate)
+	unreported := w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !w.proven() || mayDate)
+	wantsAnchor := ways.Anchor && (unreported || q.stage == clearing && w.audio.latest.flowing)
 	if drawing { // A stack may keep the dialog until its BYE is answered.
 		q.testDue = time.Time{}
 	} else {
@@ -353,7 +346,7 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 			next.By = ByInfo
 		}
 	}
-	if txn.Due(q.due, now) || !wantsAnchor && !next.TestStack && !drawing && !awaitsBye && q.stage == gone {
+	if txn.Due(q.due, now.Add(-ways.Backlog)) || !wantsAnchor && !next.TestStack && !drawing && !awaitsBye && q.stage == gone {
 		w.conclude(now, ways)
 		return Inquiry{Settled: true}
 	}
@@ -371,7 +364,10 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	case next.AskEnd || q.stage == denied:
 		q.endDue = cmp.Or(q.endDue, now.Add(endPatience))
 	case q.stage == clearing:
-		q.endDue = cmp.Or(q.endDue, now.Add(byePatience))
+		q.endDue = txn.Latest(cmp.Or(q.endDue, now.Add(byePatience)), w.Seen.Add(byePatience))
+		if w.proven() && w.audio.quiet() { // Its audio has stopped since, so only its answer is missing.
+			q.endDue = txn.Latest(w.Seen, q.sentAt, w.probes.postponedAt).Add(endPatience)
+		}
 	}
 	if next.AskEnd && w.Touch() == InTouch && !w.Rerouted && w.onlyReinvitesTell() {
 		next.AskEnd, next.Reinvite, q.reinvited = false, !q.reinvited, true
@@ -379,15 +375,11 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	return next
 }
 
-// stayUntold keeps an end in its dialog for as long as it has not had our BYE.
-func (w *Watch) stayUntold(until time.Time) {
-	if !w.inquiry.gone() && until.Sub(w.GoneBy) > answerTrip {
-		w.GoneBy = until
-	}
-}
+// proven reports whether the end has shown that it was there until it had gone.
+func (e *Evidence) proven() bool { return e.GoneBy.Sub(e.shown()) < closeEnough }
 
 // review ends the stages that have nothing more to give.
-func (w *Watch) review(now time.Time, ways Ways, proved bool) {
+func (w *Watch) review(now time.Time, ways Ways) {
 	q, inTouch := w.inquiry, w.Touch() == InTouch
 	if q.stage == asking && inTouch && !w.Rerouted {
 		// Its answer to our BYE would be the only proof, which an heir could not get again.
@@ -396,25 +388,33 @@ func (w *Watch) review(now time.Time, ways Ways, proved bool) {
 			q.advance(clearing)
 		}
 	}
-	switch overdue := txn.Due(q.endDue, now); {
-	case proved && ways.Untold && ways.End && !q.gone() && !overdue: // The next step knows when that left.
+	switch overdue := txn.Due(q.endDue, now.Add(-ways.Backlog)); {
+	case q.stage == denied && (overdue || w.proven() || !inTouch):
+		q.advance(gone)
+	case q.stage == asking && w.proven():
 		q.advance(clearing)
-		q.endDue = cmp.Or(q.endDue, now.Add(txn.T1))
-	case ways.Again && ways.End && q.stage == clearing && !overdue:
-	case proved, q.stage == denied && !inTouch:
-		q.advance(gone)
-	case overdue && q.stage < denied && !ways.End: // A phone may be slow to reconnect.
+	case !overdue:
+	case !ways.End && !w.proven(): // A phone may be slow to reconnect.
 		q.endDue = time.Time{}
-	case overdue && q.stage == asking:
-		q.stage, q.endDue = clearing, now.Add(endPatience)
-	case overdue:
-		q.advance(gone)
+	case q.stage == asking:
+		q.stage, q.endDue = clearing, now.Add(byeCopies)
+	default:
+		w.giveUp(now)
+	}
+}
+
+// giveUp ends the wait for an end that has not said that its dialog is over, if it is one.
+func (w *Watch) giveUp(now time.Time) {
+	if !w.inquiry.gone() {
+		w.GoneBy, w.findings = now, w.findings|untold
+		w.inquiry.advance(gone)
 	}
 }
 
 // conclude ends the inquiry. An end that had hung up in a fault would still be repeating its BYE, or answer, or have
 // connected again.
 func (w *Watch) conclude(now time.Time, ways Ways) {
+	w.giveUp(now)
 	lostAt, back := w.lost().at, w.Back()
 	absent := ways.Absent && back.After(lostAt) && now.Sub(back) >= txn.Timeout
 	if !w.inquiry.spoke && !w.Rerouted && w.Silence != Pulsed && (absent || ways.Direct && back.Sub(lostAt) < txn.Timeout) {

@@ -333,18 +333,18 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 		due  float64
 		tell func(s *story)
 	}{
-		{"audio flows", 40, func(s *story) { s.audio(10, 10) }},
+		{"audio flows", 38, func(s *story) { s.audio(10, 10) }},
 		{"audio stops", 10.2, func(s *story) { s.audio(10, 10.5) }},
 		{"audio stops again", 30, func(s *story) { s.audio(10, 10.5); s.answers(10.5); s.audio(20, 20.5) }},
-		{"a hold", 40, func(s *story) { s.audio(10, 10.5); s.ExpectAudio(false, at(10.5)) }},
+		{"a hold", 38, func(s *story) { s.audio(10, 10.5); s.ExpectAudio(false, at(10.5)) }},
 		{"a short outage", 20.5, func(s *story) { s.outage(20, 20.2) }},
-		{"a short outage, and audio after it", 51, func(s *story) { s.outage(20, 20.2); s.audio(21, 21) }},
+		{"a short outage, and audio after it", 49, func(s *story) { s.outage(20, 20.2); s.audio(21, 21) }},
 		{"a long outage", 30, func(s *story) { s.outage(20, 30) }},
 		{"its connection is found to be gone", 10.3, func(s *story) { s.answers(10); s.Disconnect(at(12)) }},
 		{"its anchor moves", 12.05, func(s *story) { s.audio(10, 10); s.ask(10.9); s.InterruptReports(Outage{at(11), at(11.5)}) }},
 		{"its anchor moves just after a report", 11.4, func(s *story) { s.audio(10, 10); s.MoveAnchor(Outage{at(9.55), at(10.05)}) }},
 		{"its address is gone", 10.7, func(s *story) { s.Reroute(); s.answers(10); s.AllowPulses(true) }},
-		{"its address is gone, and it has no place for pulses", 40, func(s *story) { s.Reroute(); s.answers(10) }},
+		{"its address is gone, and it has no place for pulses", 38, func(s *story) { s.Reroute(); s.answers(10) }},
 	} {
 		s := &story{Watch: &Watch{}}
 		s.CalleeAnswered(start)

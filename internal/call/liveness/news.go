@@ -25,20 +25,23 @@ type summary struct {
 	findings      finding
 	verdicts      [methods]verdict
 	silence       Silence
+	renewal       Renewal
+	delay         time.Duration
 
 	missing, flowing, talking, disowned bool
 }
 
-func (e *Evidence) summary() summary {
-	s := summary{touch: e.Touch(), lostAt: e.lost().at, findings: e.findings, missing: e.Missing(), flowing: e.audio.flowing(), talking: e.talking()}
-	if s.disowned, s.silence = !e.bye.disownedAt.IsZero(), e.Silence; e.Confirmed() {
-		s.start = e.Start()
+func (w *Watch) summary() summary {
+	s := summary{touch: w.Touch(), lostAt: w.lost().at, findings: w.findings, missing: w.Missing(), flowing: w.audio.flowing(), talking: w.talking()}
+	s.renewal, s.delay = w.Renewal, w.Answer.Delay
+	if s.disowned, s.silence = !w.bye.disownedAt.IsZero(), w.Silence; w.Confirmed() {
+		s.start = w.Start()
 	}
-	for by, echoes := range e.stack {
+	for by, echoes := range w.stack {
 		s.verdicts[by] = echoes.Verdict
 	}
-	if e.Silence == Unwatched {
-		s.lastSign = txn.Latest(e.Seen, e.stack.last()).Truncate(txn.T1)
+	if w.Silence == Unwatched {
+		s.lastSign = txn.Latest(w.Seen, w.stack.last()).Truncate(txn.T1)
 	}
 	return s
 }
@@ -52,7 +55,7 @@ func (w *Watch) TakeNews() News {
 	return News{
 		Save: is.touch != was.touch || !is.lostAt.Equal(was.lostAt) || is.missing != was.missing || is.findings != was.findings ||
 			is.verdicts != was.verdicts || is.silence != was.silence || !is.lastSign.Equal(was.lastSign) ||
-			is.disowned != was.disowned || sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
+			is.renewal != was.renewal || is.delay != was.delay || is.disowned != was.disowned || sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
 		SaveNow: found && w.Seen.After(w.Back()) || was.start.IsZero() != is.start.IsZero() || sooner > txn.T1 ||
 			stopped && is.touch != InTouch || was.silence == Pulsed && is.silence == Unwatched || was.silence == Unwatched && is.silence == Pulsed && (w.probes.last.seq != w.pulse.seq || w.pulse.repeated == w.pulse.seq),
 		Returned: found || is.touch == InTouch && was.touch != InTouch,

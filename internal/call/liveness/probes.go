@@ -11,8 +11,8 @@ import (
 
 const (
 	// ProbeAfter is how long an end may give no sign before it is asked. Silence alone never ends a call, since many
-	// phones send nothing while they hold or are muted.
-	ProbeAfter = 30 * time.Second
+	// phones send nothing while they hold or are muted. An end that answers in time never has a proof of ProofAge.
+	ProbeAfter = ProofAge - txn.T1 - probePatience
 	// AudibleFor covers the time between reports and a pause in speech.
 	AudibleFor = 3 * media.ReportEvery
 	// An end whose audio stops for the first time is asked at once, and one that is known to pause after probePaused.
@@ -215,7 +215,7 @@ func (w *Watch) Probe(sparing bool) (reinvite bool) {
 	} else {
 		p.waited += wait
 	}
-	pointless := w.stack.acceptsAny() && !w.pulse.next && (w.Rerouted || w.audio.silent())
+	pointless := w.stack.acceptsAny() && !w.pulse.next && (w.Rerouted || w.audio.silent() || w.audio.unheard())
 	if p.waited < probesPerReinvite*max(wait, probePaused) && !pointless {
 		return false
 	}
@@ -271,6 +271,7 @@ func (w *Watch) ReplyCame(seq uint32, a Arrival) {
 
 // Tick notes that a probe has gone unanswered, if it has.
 func (w *Watch) Tick(now time.Time) {
+	w.renew(now)
 	if txn.Due(w.probes.overdueAt, now) {
 		w.probes.overdueAt, w.ignoredSince = time.Time{}, cmp.Or(w.ignoredSince, now)
 		w.findUnresponsive(now)
@@ -305,5 +306,5 @@ func (w *Watch) Deadline() time.Time {
 	if q := w.inquiry; q != nil {
 		return txn.Earliest(q.due, q.endDue, q.askAt, q.testDue, q.copyDue, q.byeDue)
 	}
-	return txn.Earliest(w.probes.overdueAt, w.GoneAt(), w.cancelDue())
+	return txn.Earliest(w.probes.overdueAt, w.GoneAt(), w.cancelDue(), w.renewalDeadline())
 }

@@ -16,6 +16,7 @@ type ringing struct {
 	// streamedAt rises. A provisional response came on a connection then, though it may have been of any age.
 	streamedAt   time.Time
 	cancelUnsent bool // Our CANCEL may be waiting for the store.
+	undescribed  bool // Only its 200 had its description, so it had no reason to send audio before that.
 }
 
 // RingCheckAt returns when a ringing callee is to be sent a copy of its INVITE, or zero for never.
@@ -70,5 +71,9 @@ func (w *Watch) cancelDue() time.Time {
 	if !w.Cancelled() {
 		return time.Time{}
 	}
-	return txn.Latest(w.CancelledAt, w.Back()).Add(byeCopies)
+	wait := byeCopies
+	if lost := w.lost().at; !lost.IsZero() { // A connection backs off for as long again as it was cut.
+		wait = max(wait, w.Back().Sub(lost)+txn.T1)
+	}
+	return txn.Latest(w.CancelledAt, w.Back()).Add(wait)
 }

@@ -188,7 +188,7 @@ func TestSilentEndIsAskedOnceWhenItsConnectionHasMoved(t *testing.T) {
 	if s.MoveConnection(at(30)); s.NextProbe(false).After(at(31)) {
 		t.Errorf("it is asked at %v", s.NextProbe(false).Sub(start))
 	}
-	if s.ask(31); s.NextProbe(false).Before(at(60)) {
+	if s.ask(31); s.NextProbe(false).Before(at(31).Add(ProbeAfter)) {
 		t.Errorf("it is asked again at %v", s.NextProbe(false).Sub(start))
 	}
 }

@@ -95,7 +95,7 @@ func (e *Evidence) echoTo(by Method) time.Time {
 // TestsStack returns a method by which the end is now to be asked about a dialog that it never had, if there is one.
 // That takes a new echo each time.
 func (w *Watch) TestsStack() (by Method, due bool) {
-	if w.audio.flowing() || !w.audio.absent() && !w.Rerouted {
+	if w.audio.flowing() || !w.audio.absent() && !w.audio.unheard() && !w.Rerouted {
 		return 0, false
 	}
 	for by := range ByBye {
@@ -140,7 +140,8 @@ func (w *Watch) wantsTest(now time.Time) (by Method, wanted bool) {
 	q := w.inquiry
 	q.over = q.over && !txn.Due(q.testDue, now)
 	for by := range methods {
-		if q.over && !q.tested[by] && w.restsOn(by) {
+		suspect := by == ByBye && w.Vouched && w.stack.acceptsAny() && w.stack[by].Verdict == untested
+		if q.over && !q.tested[by] && (suspect || w.restsOn(by)) {
 			q.testDue = cmp.Or(q.testDue, now.Add(endPatience))
 			return by, true
 		}
@@ -193,9 +194,10 @@ func (w *Watch) onlyReinvitesTell() bool {
 // acceptBye takes the 200 to our BYE, once none of the end's own can have crossed it. It is an echo if the bill of an end
 // without audio would rest on it.
 func (w *Watch) acceptBye() {
-	if w.audio.flowing() || !w.audio.absent() && !w.stack.acceptsAny() || w.GoneBy.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely {
-		w.prove(w.GoneBy)
+	told := txn.Earliest(w.ToldAt, w.GoneBy)
+	if w.audio.flowing() || !w.audio.absent() && !w.stack.acceptsAny() || told.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely {
+		w.prove(told)
 	} else {
-		raise(&w.stack[ByBye].At, w.GoneBy)
+		raise(&w.stack[ByBye].At, told)
 	}
 }

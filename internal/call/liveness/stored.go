@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -30,6 +31,7 @@ type Stored struct {
 	Vouched  bool      `cbor:"105,keyasint,omitempty" level:"3"`
 
 	Silence Silence `cbor:"106,keyasint,omitempty" level:"3"`
+	Renewal Renewal `cbor:"17,keyasint,omitempty" level:"5"`
 
 	// Options is the verdict on the echoes of which Echoed is the last.
 	Options verdict `cbor:"200,keyasint,omitempty" level:"4"`
@@ -56,6 +58,8 @@ type StoredInquiry struct {
 	Spoke    bool      `cbor:"5,keyasint,omitempty"`
 	HungUp   bool      `cbor:"6,keyasint,omitempty"`
 	Disowned bool      `cbor:"7,keyasint,omitempty"`
+	// ToldAt is left out if it is no sooner than GoneBy.
+	ToldAt time.Time `cbor:"8,keyasint,omitzero" level:"5"`
 }
 
 // OpenBill returns one of which only its times are known, and whether the end has anything more to say.
@@ -95,7 +99,7 @@ func (w *Watch) store() Stored {
 		Echoed: w.echoTo(ByOptions), Options: w.stack[ByOptions].Verdict,
 		Info: echoes{w.echoTo(ByInfo), w.stack[ByInfo].Verdict}, Bye: echoes{w.echoTo(ByBye), w.stack[ByBye].Verdict},
 		Touch: w.Touch(), LostAt: lost.at, Presumed: lost.presumed && !w.found(wordless), Back: w.Back(), Missing: w.Missing(),
-		Rerouted: w.Rerouted, Severed: w.Severed, Vouched: w.Vouched, Silence: w.Silence,
+		Rerouted: w.Rerouted, Severed: w.Severed, Vouched: w.Vouched, Silence: w.Silence, Renewal: w.Renewal,
 		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.pauses(),
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
@@ -115,6 +119,9 @@ func (w *Watch) store() Stored {
 		s.Inquiry = &StoredInquiry{
 			GoneBy: w.GoneBy, Stage: q.stage, Due: q.due, Over: q.over, Spoke: q.spoke, HungUp: w.found(saidBye), Disowned: q.parting == disowned,
 		}
+		if w.ToldAt.Before(w.GoneBy) {
+			s.Inquiry.ToldAt = w.ToldAt
+		}
 		sent := w.silentBye()
 		if lower(&s.Inquiry.GoneBy, sent.Latest); sent.Earliest.Before(sent.Latest) && !w.ByeAt.IsZero() {
 			s.Seen, s.ByeAt = sent.Earliest, w.ByeAt
@@ -129,12 +136,12 @@ func (s *Stored) Watch() Watch {
 		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, RangAt: s.RangAt, Reinvited: s.Reinvited, crossed: s.Crossed},
 		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
 	}
-	w.CancelledAt, w.Vouched, w.Silence = s.CancelledAt, s.Vouched, s.Silence
+	w.CancelledAt, w.Vouched, w.Silence, w.Renewal = s.CancelledAt, s.Vouched, s.Silence, s.Renewal
 	w.stack = stack{ByOptions: {s.Echoed, s.Options}, ByInfo: s.Info, ByBye: s.Bye}
 	s.restoreSignal(&w.Evidence)
 	s.restoreAudio(&w.Evidence)
 	if q := s.Inquiry; q != nil {
-		w.GoneBy, w.inquiry = q.GoneBy, &inquiry{stage: q.Stage, due: q.Due, over: q.Over, spoke: q.Spoke}
+		w.ToldAt, w.GoneBy, w.inquiry = cmp.Or(q.ToldAt, q.GoneBy), q.GoneBy, &inquiry{stage: q.Stage, due: q.Due, over: q.Over, spoke: q.Spoke}
 		if q.HungUp {
 			w.findings |= saidBye
 		}

@@ -21,7 +21,7 @@ func (e *Evidence) silentBye() Moment {
 	}
 	talked, _ := e.flowedUntil()
 	there := txn.Latest(e.Seen, talked, e.Start(), a.At.Add(-txn.Timeout))
-	if e.GoneBy.Sub(there) < thirdCopy-closeEnough || !e.datesBye(a) {
+	if e.GoneBy.Sub(there) < thirdCopy-closeEnough || !e.bye.prompt && !e.dates(a) {
 		return Moment{}
 	}
 	return e.bye.datedByGap(there)

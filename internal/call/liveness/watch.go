@@ -14,7 +14,8 @@ type Watch struct {
 	// Severed says that the end has lost or changed its flow since it last showed that it is in touch. A BYE may have died with that.
 	Severed bool
 	// Vouched says that it has accepted our BYE while out of touch, which is not yet taken for proof.
-	Vouched bool `level:"3"`
+	Vouched bool    `level:"3"`
+	Renewal Renewal `level:"5"`
 
 	// ignoredSince is set while it leaves every probe unanswered: when that began, put later by each outage since.
 	ignoredSince time.Time
@@ -106,6 +107,7 @@ func (w *Watch) LoseOwner(o Outage) {
 	if q := w.inquiry; q != nil {
 		q.cleared = q.stage == clearing && w.Touch() == InTouch
 	}
+	w.inheritSigns(o.From)
 	w.pulse.until = o.From.Add(-probeOften / 2)
 	w.InterruptReports(o)
 }

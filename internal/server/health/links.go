@@ -75,6 +75,9 @@ type Links struct {
 	swamped     bool
 	// unconnected has the servers that cannot be connected to, each with when that was found.
 	unconnected map[ident.Incarnation]time.Time
+	// unheard has those whose audio link is silent or bad, each with the last Check before that was found.
+	unheard   map[ident.Incarnation]time.Time
+	checkedAt time.Time
 }
 
 // NewLinks returns a Links that does nothing until Check.
@@ -84,6 +87,10 @@ func NewLinks(cfg LinksConfig) *Links { return &Links{LinksConfig: cfg} }
 func (l *Links) BlockedSince(inc ident.Incarnation) time.Time {
 	if found, blocked := l.unconnected[inc]; blocked {
 		return found.Add(-noticeTime - peer.PingEvery(len(l.View.Servers)))
+	}
+	// The audio link shows a cut sooner, and may have the server replaced before its connections are missed.
+	if standing := l.View.Servers[inc].Standing; standing == cluster.Limping || standing == cluster.Parted {
+		return l.unheard[inc]
 	}
 	return time.Time{}
 }
@@ -103,7 +110,13 @@ func (l *Links) Check() {
 	for _, inc := range vitals.Unconnected {
 		unconnected[inc] = cmp.Or(l.unconnected[inc], l.Now())
 	}
-	l.unconnected = unconnected
+	unheard := map[ident.Incarnation]time.Time{}
+	for inc, quality := range vitals.Links {
+		if quality.Silent || quality.Bad {
+			unheard[inc] = cmp.Or(l.unheard[inc], l.checkedAt)
+		}
+	}
+	l.unconnected, l.unheard, l.checkedAt = unconnected, unheard, l.Now()
 	health := l.assess(vitals)
 	l.name(vitals, health)
 	if vitals.Starved || slices.ContainsFunc(health.Links, l.mayBeOwnFault) {

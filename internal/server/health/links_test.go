@@ -50,3 +50,28 @@ func TestAFewOfAHundredServersPublishThatOneIsStarved(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatIsSetAsideForItsAudioLinkWasCutOffSinceThatFellSilent(t *testing.T) {
+	clock, view, silent := looptest.New(), parttest.View(3), false
+	env := parttest.Env(clock, view, 1, parttest.Dead)
+	outages := NewOutages(env, func(time.Time) {})
+	outages.SetLeased(true)
+	links := NewLinks(LinksConfig{
+		Env: env, Outages: outages, Entry: new(Entry), SlowStore: func() bool { return false }, Reported: func(ident.Incarnation) bool { return false },
+		Vitals: func() Vitals {
+			return Vitals{Vitals: media.Vitals{Links: map[ident.Incarnation]media.LinkQuality{2: {Silent: silent}}}}
+		},
+	})
+	loop.Every(clock, ProbeEvery, links.Check)
+	clock.Advance(time.Minute)
+	cut := clock.Now()
+	silent = true
+	if clock.Advance(2 * time.Second); !links.BlockedSince(2).IsZero() {
+		t.Error("a server that may have crashed counts as cut off")
+	}
+	parted := view.Servers[2]
+	parted.Standing = cluster.Parted
+	if view.Servers[2] = parted; links.BlockedSince(2).Sub(cut).Abs() > ProbeEvery {
+		t.Errorf("it is blocked since %v, and was cut off at %v", links.BlockedSince(2), cut)
+	}
+}

@@ -46,12 +46,14 @@ func (m *marker) markFor(unhurried bool, next func(clock.Boot) (connection.Mark,
 		put = c.site.backup.PutUnhurried
 	}
 	confirmed, covers := put(marks.Mark{Connection: m.id, Rank: int64(mark.Urge), Data: mark.Encode()}), mark.TCP.Next
+	began := clock.BootNow()
 	return func() bool {
 		if !finished(c.site.ctx, confirmed) {
 			return false
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		c.noteUnacknowledged(began)
 		if offset := c.state.Confirmed(covers); c.state.Phase() != connection.Closed {
 			c.wire.acknowledgeOnly(offset)
 		}

@@ -175,6 +175,15 @@ func (c *stream) noteFlushed(within time.Duration) {
 	c.site.t.holdUps.end(c.pulse.last, clock.BootNow().Add(within))
 }
 
+// noteUnacknowledged says that the peer has had no ACK since the given time, because a mark has waited for its backup. What it
+// has held back for that follows at once. It is called with the lock held.
+func (c *stream) noteUnacknowledged(since clock.Boot) {
+	if p, now := &c.pulse, clock.BootNow(); now.Sub(since) > pulseEvery && p.wanted() && p.askedAt == 0 {
+		p.last = c.site.t.holdUps.begin(c, since)
+		c.site.t.holdUps.end(p.last, now.Add(restTime))
+	}
+}
+
 func (c *stream) checkPulse() {
 	t, now := c.site.t, clock.BootNow()
 	_, back, over := t.lastOutage()

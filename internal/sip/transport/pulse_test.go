@@ -110,3 +110,20 @@ func TestOnlyAConnectionWithACallHasAPulse(t *testing.T) {
 		}
 	}
 }
+
+// The phone's next message waits for our ACK, and that for the backup.
+func TestAMarkThatWaitsForItsBackupHoldsThePeerUp(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.say(p.client, "SIP/2.0 200 OK", sipgo.INVITE)
+		time.Sleep(lull)
+		r.backup.locked(func() { r.backup.fates[p.port] = unconfirmedMark })
+		r.say(p.client, "SIP/2.0 200 OK", sipgo.INVITE)
+		time.Sleep(pulseEvery + pulseSlack/2)
+		sent := clock.Now()
+		r.backup.locked(func() {
+			r.backup.fates[p.port] = confirmedMark
+			close(r.backup.confirm[p.port])
+		})
+		eventually(t, "the hold-up is known", func() bool { return !r.HeldUpSince(p.flow, "held", sent).IsZero() })
+	})
+}

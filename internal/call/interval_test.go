@@ -1,0 +1,134 @@
+package call_test
+
+import (
+	"flag"
+	"strconv"
+	"testing"
+	"time"
+
+	"stayline/internal/call/calltest"
+	"stayline/internal/call/liveness"
+	"stayline/internal/records"
+)
+
+var billedCalls = flag.Int("bills", 1000, "how many random calls to bill")
+
+// TestEachLegLastedAsLongAsItsBillSaysWithinItsDoubt ends random calls around faults, of some of which the call is never told.
+// It holds each leg's bill against the time for which its end was in the dialog.
+func TestEachLegLastedAsLongAsItsBillSaysWithinItsDoubt(t *testing.T) {
+	t.Parallel()
+	for seed := range *billedCalls {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			newWorld(t, none, -1-seed).billRandomCall()
+		})
+	}
+}
+
+// party is an end with the truth about its dialog.
+type party struct {
+	*end
+	call         *calltest.Call
+	manner       manner
+	began, ended time.Time
+}
+
+type manner string
+
+const (
+	talks       manner = "talks"
+	neverTalks  manner = "never talks"
+	pausesOften manner = "pauses often"
+	mutes       manner = "mutes"
+	holds       manner = "holds"
+)
+
+func (w *world) follow(p *party) {
+	switch {
+	case p.began.IsZero() && p.call.State == calltest.Up:
+		p.began = w.now
+	case p.call.State == calltest.Down || p.Off:
+		p.ended = w.now
+		return
+	case p.manner == pausesOften:
+		p.silent = w.now.Sub(p.began)%(3*time.Second) > 2*time.Second
+	}
+	w.after(5*latency, func() { w.follow(p) })
+}
+
+func (w *world) upTo(most time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(most)))
+}
+
+func (w *world) billRandomCall() {
+	phone, carrier := &party{end: w.phone("100")}, &party{end: w.carrier("first")}
+	parties := []*party{phone, carrier}
+	for _, p := range parties {
+		p.manner = pick(w.random, talks, talks, talks, neverTalks, pausesOften, mutes, holds)
+		p.silent = p.manner == neverTalks
+	}
+	if w.random.IntN(4) == 0 {
+		carrier.OnRequest = challenge
+	}
+	if w.random.IntN(4) == 0 {
+		w.lose(" OPTIONS\r\n")
+	}
+	phone.call = phone.Dial(outside)
+	carrier.call = w.rings(carrier.end)
+	carrier.call.Answer()
+	w.follow(phone)
+	w.follow(carrier)
+	w.wait(3 * time.Second)
+	for _, p := range parties {
+		if p.silent = p.silent || p.manner == mutes; p.manner == holds {
+			p.call.Hold(true)
+			w.wait(2 * time.Second)
+		}
+	}
+	w.wait(12*time.Second + w.upTo(90*time.Second))
+
+	w.random.Shuffle(2, func(i, j int) { parties[i], parties[j] = parties[j], parties[i] })
+	leaver, other, vanishes := parties[0], parties[1], w.random.IntN(3) == 0
+	lasts := pick(w.random, gap, 2*time.Second, 6*time.Second)
+	trouble := pick(w.random, "none", "crash", "crash", "suspension", "handover", "lost messages")
+	struck := w.now.Add(w.upTo(2 * time.Second))
+	w.after(struck.Sub(w.now), map[string]func(){
+		"none":       func() {},
+		"crash":      func() { w.crash(lasts) },
+		"suspension": func() { w.suspend(lasts) },
+		"handover":   w.handOver,
+		"lost messages": func() {
+			other.broken = other.Flow
+			w.after(lasts, func() { other.broken.Local = address(9) })
+		},
+	}[trouble])
+	w.wait(time.Second)
+	if leaver.Off = vanishes; !vanishes {
+		leaver.call.HangUp()
+	}
+	w.note("%s, who %s, leaves %s, who %s; vanishing: %t; trouble: %s for %v", leaver.User, leaver.manner, other.User, other.manner, vanishes, trouble, lasts)
+	w.until(5*time.Minute, func() bool { return len(w.records) > 0 && !other.ended.IsZero() && !leaver.ended.IsZero() })
+
+	record := w.recordOf(phone.call)
+	for i, p := range []*party{phone, carrier} {
+		w.checkInterval(p, record.Legs[i], struck, trouble == "none" && p.manner == talks)
+	}
+}
+
+func (w *world) checkInterval(p *party, leg records.Leg, struck time.Time, witnessed bool) {
+	length, billed, doubt := p.ended.Sub(p.began), time.Duration(leg.BillableMS)*time.Millisecond, time.Duration(leg.DoubtMS)*time.Millisecond
+	var wrong string
+	switch {
+	case (billed - length).Abs() > max(doubt, liveness.Precision):
+		wrong = "outside its doubt"
+	case billed-length > liveness.Precision:
+		wrong = "too long"
+	case min(length, struck.Sub(p.began))-billed > liveness.ProofAge+liveness.Precision:
+		wrong = "by a proof that is too old"
+	case witnessed && doubt > 0:
+		wrong = "with a needless doubt"
+	default:
+		return
+	}
+	w.failf("%s is billed %s: %v with a doubt of %v, and lasted %v", p.User, wrong, billed, doubt, length)
+}

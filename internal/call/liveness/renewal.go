@@ -1,0 +1,64 @@
+package liveness
+
+import (
+	"time"
+
+	"stayline/internal/sip/txn"
+)
+
+// An heir must know for how long an end had been there, and a save for each sign would cost too much. So a stored end says that
+// its signs go on, and its owner saves the call once the last is ProofAge old. The owner's heartbeat then vouches for all its
+// ends but those: each was there ProofAge before it.
+
+// ProofAge is the most by which an heir's proof of an end is older than its owner's loss, unless the owner had no newer one.
+const ProofAge = 30 * time.Second
+
+// Renewal says which kind of sign is under ProofAge old.
+type Renewal uint8
+
+// The values are stored.
+const (
+	NotRenewed Renewal = iota
+	RenewedByEcho
+	RenewedByProof
+)
+
+// renewalDue returns when a kind of sign will be too old.
+func (e *Evidence) renewalDue(kind Renewal) time.Time {
+	last := e.Seen
+	if by, _ := e.stack.trusted(); kind == RenewedByEcho && !e.EchoesAny(by) {
+		raise(&last, e.stack[by].At)
+	}
+	return last.Add(ProofAge)
+}
+
+// renew decides what an heir may rely on. An end that is Unwatched has each of its few signs saved.
+func (w *Watch) renew(now time.Time) {
+	switch {
+	case !w.Confirmed() || w.inquiry != nil || w.Silence == Unwatched || txn.Due(w.renewalDue(RenewedByEcho), now):
+		w.Renewal = NotRenewed
+	case w.Silence == NotSilent && (!w.audio.unheard() || w.stack.last().IsZero()) && !txn.Due(w.renewalDue(RenewedByProof), now):
+		w.Renewal = RenewedByProof
+	default:
+		w.Renewal = RenewedByEcho
+	}
+}
+
+func (w *Watch) renewalDeadline() time.Time {
+	if w.Renewal == NotRenewed {
+		return time.Time{}
+	}
+	return w.renewalDue(w.Renewal)
+}
+
+// inheritSigns takes the word of an owner that last worked at the given time.
+func (w *Watch) inheritSigns(lastAlive time.Time) {
+	there := txn.Earliest(lastAlive, w.lost().at).Add(-ProofAge)
+	switch by, _ := w.stack.trusted(); w.Renewal {
+	case RenewedByProof:
+		raise(&w.Seen, there)
+	case RenewedByEcho:
+		raise(&w.stack[by].At, there)
+	case NotRenewed:
+	}
+}

@@ -1,0 +1,93 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/call/wiretime"
+	"stayline/internal/media"
+)
+
+func talker() *story {
+	s := &story{Watch: new(NewWatch(start))}
+	s.CalleeAnswered(start)
+	s.ExpectAudio(true, start)
+	s.audio(5, 5)
+	return s
+}
+
+func TestFaultAfterAByeTakesNothingBack(t *testing.T) {
+	s := talker()
+	s.Leave(at(10))
+	s.hungUp(Arrival{At: at(10), Stream: true, InOrder: true})
+	s.outage(9.9, 11)
+	if s.Reroute(); s.Bill().End != Exactly(at(10)) {
+		t.Errorf("it is billed %v with a doubt of %v", s.Bill().Length(), s.Bill().Doubt())
+	}
+}
+
+func TestStopInAFaultDoesNotDateAByeThatAConnectionBringsLater(t *testing.T) {
+	s := talker()
+	s.outage(6, 21)
+	s.byeOnConnection(20, Outage{at(6), at(21)})
+	s.Report(media.Report{At: at(21), Heard: true, Quiet: 14 * time.Second, Began: 21 * time.Second, Listened: time.Minute})
+	if bill := s.Bill(); bill.Length() != 7*time.Second || bill.Doubt() < 13*time.Second {
+		t.Errorf("it is billed %v with a doubt of %v", bill.Length(), bill.Doubt())
+	}
+}
+
+func TestCopiesDateASilentEndsByeThatIts481Overtook(t *testing.T) {
+	s := talker()
+	s.audio(6, 6.5)
+	s.answers(7)
+	s.Leave(at(12.3))
+	s.Disowned(wiretime.Arrival(at(12.3)))
+	s.hungUp(Arrival{At: at(12.5)})
+	if s.HungUpAgain(Arrival{At: at(13.5)}, at(13.5)); s.Bill().End != Exactly(at(12)) {
+		t.Errorf("it is billed %v with a doubt of %v", s.Bill().Length(), s.Bill().Doubt())
+	}
+}
+
+func TestAudioBeforeACalleesOnlyDescriptionShowsThatIts200WasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		first               float64
+		earlyMedia, inDoubt bool
+	}{"three copies were lost": {6.5, false, true}, "it had early media": {6.5, true, false}, "no copy leaves at that age": {4.5, false, false}} {
+		s := &story{Watch: new(NewWatch(start))}
+		s.Report(media.Report{At: at(c.first), Heard: true})
+		if !c.earlyMedia {
+			s.DescribedByAnswer()
+		}
+		s.CalleeAnswered(at(10))
+		if s.AnswerArrived(Arrival{At: at(10)}); s.start().Earliest.Equal(at(c.first)) != c.inDoubt {
+			t.Errorf("%s: it answered at %v or later", name, s.start().Earliest.Sub(start))
+		}
+	}
+}
+
+func TestEarlyMediaDoesNotShowThatACallerHadA200ThatItAcknowledgedLater(t *testing.T) {
+	for _, ackFirst := range []bool{false, true} {
+		s := &story{Watch: new(NewWatch(start))}
+		s.CallerAnswered(start, true)
+		if ackFirst {
+			s.Acknowledged(wiretime.Arrival(at(2)))
+		}
+		s.Report(media.Report{At: at(1), Heard: true, Began: 9 * time.Second, Listened: 9 * time.Second})
+		if s.Acknowledged(wiretime.Arrival(at(2))); s.start() != (Moment{start, at(1.75), at(1.75)}) {
+			t.Errorf("with the ACK first (%t) it starts at %v", ackFirst, s.start())
+		}
+	}
+}
+
+func TestCancelledCalleesAnswerIsAwaitedForAsLongAsItsConnectionMayBackOff(t *testing.T) {
+	s := &story{Watch: new(NewWatch(start))}
+	s.Rang(Arrival{At: at(1), Stream: true})
+	s.outage(2, 16)
+	s.Cancel(at(16))
+	s.SettleCancel(true, at(27))
+	s.CalleeAnswered(at(27))
+	s.AnswerArrived(Arrival{At: at(27), Stream: true})
+	if s.SettleCancel(false, at(27)); !s.Leaving() || s.Bill().Doubt() < 25*time.Second {
+		t.Errorf("it has a doubt of %v", s.Bill().Doubt())
+	}
+}

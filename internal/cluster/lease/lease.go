@@ -163,7 +163,7 @@ type Verdict struct {
 	Kind        Kind
 	Incarnation ident.Incarnation
 	// Unheard, with Reported, is how long ago a reporting grantor last had its renewal; zero if none says.
-	// It dates the loss, and no safety rests on it.
+	// It dates the loss, and shows that the server has long had no lease.
 	Unheard time.Duration
 	// Asked, with Reported, says that the report rests on the incarnation's own request to be replaced.
 	Asked bool

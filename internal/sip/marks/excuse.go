@@ -3,13 +3,30 @@ package marks
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/lease"
 )
 
 // A holder goes on without one fenced backup while the store still names it, since phones would otherwise wait for a
-// second write. It never does so for the only one that the store may name. Here are its side of that, and the heir's.
+// second write. It never does so for the only one that the store may name.
+//
+// While the store takes no writes nobody is fenced, and phones would wait for a lost backup even to call for help. So the one
+// that is excused may also be a backup, even the only one, that has had no lease for longLapse. That knows of its lapse, and
+// tells any heir.
+//
+// Here are the holder's side of both, and the heir's.
+
+// longLapse outlasts an election, and a stall after which a server is likely to be lost.
+const longLapse = 3 * time.Second
+
+var errLapsed = errors.New("it has long had no lease")
 
 // excuseFenced runs for as long as the tenure.
 func (t *Tenure) excuseFenced(ctx context.Context) {
@@ -31,6 +48,58 @@ func (t *Tenure) excuseFenced(ctx context.Context) {
 	}
 }
 
+// Reported takes the grantors' report of a server that is not fenced yet. It does not block.
+func (s *Service) Reported(verdict lease.Verdict) {
+	span := longLapse + lease.Longest(cmp.Or(s.view().Servers[verdict.Incarnation].Lease, lease.Max))
+	if span += lease.ClockError(span); verdict.Asked || verdict.Unheard < span || s.view().Level < level.Five {
+		return
+	}
+	s.shelf.tenures.Range(func(_, t any) bool {
+		t.(*Tenure).excuseLapsed(verdict.Incarnation, span)
+		return true
+	})
+}
+
+// excuseLapsed is for a server that has been granted nothing in the span. A replica that is younger would not know that.
+func (t *Tenure) excuseLapsed(backup ident.Incarnation, span time.Duration) {
+	t.mu.Lock()
+	for _, l := range t.links {
+		switch filled := l.filledAt.Load(); {
+		case l.id.Backup != backup:
+		case filled == nil:
+			l.fail(errLapsed)
+		case time.Since(*filled) > span && !slices.Contains(t.links, t.excused):
+			t.excused = l
+			l.fail(errLapsed)
+		}
+	}
+	t.mu.Unlock()
+	t.release()
+}
+
+// noteLease is called often for each replica. One whose lease has long been away stays in doubt.
+func (r *replica) noteLease(leased bool) (lapsed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := clock.BootNow()
+	if lapsed = now.Sub(r.leasedAt) >= longLapse; leased && !lapsed {
+		r.leasedAt = now
+	}
+	return lapsed
+}
+
+// noteLease has the links replaced that began before an outage of the lease, since their replicas may be in doubt.
+func (a *appointer) noteLease() {
+	if !a.cfg.Leased() {
+		return
+	}
+	now := time.Now()
+	if now.Sub(cmp.Or(a.leasedAt, now)) > longLapse*2/3 {
+		a.resumedAt = now
+	}
+	a.leasedAt = now
+}
+
 // mayName is called before the store is asked to name these links.
 func (t *Tenure) mayName(links []*link) bool {
 	t.mu.Lock()
@@ -42,12 +111,12 @@ func (t *Tenure) mayName(links []*link) bool {
 }
 
 // safest returns an offer that has every confirmed mark, if it is sure of one. Of those that are each sure to, it is
-// the oldest. One fenced backup may have been excused, so of two it is the newer.
+// the oldest. One fenced or lapsed backup may have been excused, so of two it is the newer.
 func safest(view *cluster.View, left roster, offers []offer) (best offer, found bool) {
 	byAge := func(a, b offer) int { return cmp.Compare(a.first.Number, b.first.Number) }
 	sure := slices.DeleteFunc(slices.Clone(offers), func(o offer) bool {
 		const holderAndOne = 2
-		return len(left.Keepers) > holderAndOne && o.keeper.Incarnation != left.Holder && view.Fenced(o.keeper.Incarnation)
+		return o.first.Lapsed || len(left.Keepers) > holderAndOne && o.keeper.Incarnation != left.Holder && view.Fenced(o.keeper.Incarnation)
 	})
 	switch {
 	case len(sure) > 0:

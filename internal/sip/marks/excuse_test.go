@@ -3,8 +3,11 @@ package marks
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/store"
 )
 
@@ -56,4 +59,63 @@ func TestNeitherASecondNorTheOnlyFencedBackupIsExcused(t *testing.T) {
 		w.wantUnconfirmed(w.put(1, "fresh"))
 		w.store.writable.Unlock()
 	}
+}
+
+// The backup is not dead, and has its lease again when the heir asks.
+func TestPhonesDoNotWaitForALapsedBackupThatCannotBeFencedAndNoHeirGetsItsMarks(t *testing.T) {
+	t.Parallel()
+	for named, want := range map[int][]string{1: nil, 2: {"fresh"}} {
+		t.Run(fmt.Sprint(named), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, named+1, patience)
+			lost := w.awaitBackups(named)[0]
+			w.wantConfirmed(w.put(1, "stale"))
+			w.view.Level = level.Five
+			w.change(lost.id.Backup, func(s *cluster.Server) { s.Lease = lease.Default })
+			w.store.writable.Lock()
+			w.unleased.Store(uint64(lost.id.Backup))
+			lost.seal()
+			confirmed, since := w.put(1, "fresh"), time.Now()
+			report := func() {
+				w.services[1].Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost.id.Backup, Unheard: time.Since(since)})
+			}
+			w.services[1].Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost.id.Backup, Unheard: longLapse})
+			w.wantUnconfirmed(confirmed)
+			for waiting := true; waiting; report() {
+				select {
+				case <-confirmed:
+					waiting = false
+				case <-time.After(lull):
+					if time.Since(since) > patience {
+						t.Fatal("the mark was never confirmed")
+					}
+				}
+			}
+			w.unleased.Store(0)
+			time.Sleep(2 * tidyEvery)
+			w.crash(1)
+			w.store.apply(store.Txn{Then: Depart(w.address)})
+			w.store.writable.Unlock()
+			w.beginAdopting(cluster.Address{IP: serviceIP, Holder: lost.id.Backup, Epoch: 2, From: 1})
+			w.wantInherited(want...)
+		})
+	}
+}
+
+func TestTheOnlyBackupIsTrustedAgainAfterAnOutageOfAllLeases(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, patience)
+	old := w.awaitBackup(anyServer)
+	w.wantConfirmed(w.put(1, "kept"))
+	w.lapsed.Store(true)
+	time.Sleep(longLapse + tidyEvery)
+	w.lapsed.Store(false)
+	for since := time.Now(); w.awaitBackup(anyServer) == old; time.Sleep(time.Millisecond) {
+		if time.Since(since) > patience {
+			t.Fatal("the store still names the replica that is in doubt")
+		}
+	}
+	w.crash(1)
+	w.pass(2, 2)
+	w.wantInherited("kept")
 }

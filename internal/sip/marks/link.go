@@ -28,8 +28,8 @@ type link struct {
 	backup cluster.Server
 	ctx    context.Context // Ends when the link breaks.
 	fail   context.CancelCauseFunc
-	// filled is set when the replica has every mark that has been confirmed, by this holder or an earlier one.
-	filled    atomic.Bool
+	// filledAt is set when the replica has every mark that has been confirmed, by this holder or an earlier one.
+	filledAt  atomic.Pointer[time.Time]
 	confirmed atomic.Uint64
 	// Each of these has room for one signal, and one goroutine that waits for it.
 	unsent, unconfirmed, progress chan struct{}
@@ -96,7 +96,7 @@ func (l *link) run() {
 		l.tenure.leave(l) // The store cannot name a replica that was never filled.
 		return
 	}
-	l.filled.Store(true)
+	l.filledAt.Store(new(time.Now()))
 	signal(l.tenure.linkChanged)
 }
 

@@ -8,7 +8,7 @@
 //   - A holder confirms no mark before it has replaced the store's entry with its own. So if it dies first, the
 //     earlier holder's marks are still good for the next.
 //   - A holder confirms a mark only once every backup has it that the store names, or may come to name. It goes on
-//     without a backup only after the store has stopped naming it, or for one that the store has fenced (excuse.go).
+//     without a backup only after the store has stopped naming it, or for one that is fenced or has long had no lease (excuse.go).
 //   - A backup or a holder confirms nothing more once an heir has asked it.
 //   - Replicas can differ in marks that were not confirmed, and an heir sends what those hold. So it uses a replica
 //     only once the store names none that may be older.

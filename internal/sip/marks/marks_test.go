@@ -88,6 +88,8 @@ type world struct {
 	tenure   *Tenure
 	end      context.CancelFunc
 	lapsed   atomic.Bool
+	// unleased is a server that alone has no lease.
+	unleased atomic.Uint64
 }
 
 // newWorld's servers wait for a backup for as long as limit.
@@ -104,7 +106,7 @@ func newWorld(t testing.TB, n int, limit time.Duration) *world {
 		shelf, err := Listen(t.Context(), self.Endpoint, secure, slog.New(slog.DiscardHandler))
 		nettest.Must(t, err)
 		w.services[inc] = node{shelf.Start(t.Context(), Config{
-			Self: self, Store: w.store, Leased: func() bool { return !w.lapsed.Load() }, Patience: limit, Log: shelf.log,
+			Self: self, Store: w.store, Leased: func() bool { return !w.lapsed.Load() && w.unleased.Load() != uint64(inc) }, Patience: limit, Log: shelf.log,
 		})}
 		t.Cleanup(w.services[inc].Close)
 	}

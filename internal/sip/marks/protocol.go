@@ -50,6 +50,8 @@ type batch struct {
 	Marks  []Mark
 	// Final, from a holder, says that the store names this replica no more.
 	Final bool
+	// Lapsed, from a backup, says that it has been long without its lease, so that the holder may have gone on without it.
+	Lapsed bool `level:"5"`
 }
 
 // channel is a connection between two servers. One goroutine may encode while another decodes.

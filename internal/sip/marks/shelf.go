@@ -19,6 +19,7 @@ import (
 
 const (
 	acceptRetry = 100 * time.Millisecond
+	tidyEvery   = 250 * time.Millisecond
 	// keepTime is how long a replica outlasts its epoch, for the heir to fetch it.
 	keepTime = 20 * time.Second
 	// maxReplicas is for one address. The store names one, and its holder may have tried to fill others.
@@ -58,6 +59,8 @@ type replica struct {
 	marks  table
 	number uint64 // Of the last batch.
 	sealed bool
+	// leasedAt is when its server last had a lease, before any long lapse.
+	leasedAt clock.Boot
 }
 
 // Listen opens the node's Marks port.
@@ -121,7 +124,7 @@ func (shelf *Shelf) serve(c channel) error {
 
 // follow keeps what a holder sends. The replica outlasts the connection, which ends when the holder dies.
 func (shelf *Shelf) follow(c channel, id replicaID) error {
-	r := &replica{id: id, marks: table{}}
+	r := &replica{id: id, marks: table{}, leasedAt: clock.BootNow()}
 	shelf.mu.Lock()
 	others := shelf.copies[id.IP]
 	shelf.copies[id.IP] = append(slices.Clone(others[max(0, len(others)+1-maxReplicas):]), r)
@@ -169,15 +172,17 @@ func (r *replica) seal() ([]Mark, uint64) {
 func (shelf *Shelf) bequeath(c channel, greeting hello) error {
 	var marks []Mark
 	var number uint64
+	lapsed := false
 	if t, own := shelf.tenures.Load(greeting.Replica); own {
 		marks, number = t.(*Tenure).seal()
 	} else if r := shelf.find(greeting.Replica); r != nil {
 		marks, number = r.seal()
+		lapsed = r.noteLease(false)
 	} else {
 		return errNoReplica
 	}
 	// The heir waits for every backup's offer, and a new connection would take several round trips over a full batch.
-	if err := c.Encode(batch{Number: number}); err != nil {
+	if err := c.Encode(batch{Number: number, Lapsed: lapsed}); err != nil {
 		return err
 	}
 	if greeting.Compares && number != 0 {
@@ -213,15 +218,16 @@ func (shelf *Shelf) drop(unwanted func(*replica) bool) {
 	}
 }
 
-// tidy drops the replicas of past epochs and of retired addresses.
+// tidy drops the replicas of past epochs and of retired addresses, and tells the others of the lease.
 func (shelf *Shelf) tidy() {
-	for clock.Pause(shelf.ctx, time.Second) {
+	for clock.Pause(shelf.ctx, tidyEvery) {
 		s := shelf.service.Load()
 		if s == nil {
 			continue
 		}
-		addresses := s.view().Addresses
+		addresses, leased := s.view().Addresses, s.cfg.Leased()
 		shelf.drop(func(r *replica) bool {
+			r.noteLease(leased && r.id.Backup == s.cfg.Self.Incarnation)
 			if address := addresses[r.id.IP]; address.Holder == r.id.Holder && address.Epoch == r.id.Epoch || r.outdated.IsZero() {
 				r.outdated = time.Now()
 			}

@@ -159,6 +159,7 @@ func (s *Server) Suspected(inc ident.Incarnation) { s.takeover.Suspected(inc) }
 func (s *Server) Reported(verdict lease.Verdict) {
 	if !verdict.Asked || !s.heartbeat.SharesStall() {
 		s.takeover.Reported(verdict)
+		s.owner.Reported(verdict)
 	}
 }
 

@@ -194,24 +194,30 @@ func (b *Branch) stop() {
 }
 
 // takeLastResort queues the hosts that have been passed over, once every trunk has had its turn. It first waits for
-// any trunk that is moving.
+// any trunk that is moving. An emergency call with nothing else to try waits for as long as a caller does.
 func (b *Branch) takeLastResort(w World) {
 	if b.HasMore() || b.LastResort || b.Next == 0 || b.Next != len(b.Target.Trunks) {
 		return
 	}
 	b.movedBy = cmp.Or(b.movedBy, w.Now.Add(moveTime))
 	b.Extra = slices.DeleteFunc(slices.Clone(b.Tried), func(a Attempt) bool { return a.Shed == routing.ShedNothing })
+	anyMoves := false
 	for _, trunk := range b.Target.Trunks {
 		flows, moving := w.Legs.AllFlows(trunk)
-		if moving && w.Now.Before(b.movedBy) {
-			b.Extra, b.pollAt = nil, w.Now.Add(movePoll)
-			return
-		}
+		anyMoves = anyMoves || moving
 		for _, flow := range flows {
 			if !b.HasTried(trunk, flow) {
 				b.Extra = append(b.Extra, Attempt{Trunk: trunk, Flow: flow})
 			}
 		}
+	}
+	until := b.movedBy
+	if b.Target.Emergency && len(b.Extra) == 0 {
+		until = until.Add(txn.Timeout - moveTime)
+	}
+	if anyMoves && w.Now.Before(until) {
+		b.Extra, b.pollAt = nil, w.Now.Add(movePoll)
+		return
 	}
 	b.LastResort = true
 }

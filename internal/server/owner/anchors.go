@@ -104,7 +104,7 @@ func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
 // stays unanswered until then.
 func (o *Owner) install(c *hosted, a *anchor) {
 	address := o.View.Addresses[a.spec.Anchor.Addr()]
-	if !o.View.Live(address.Holder) && len(o.View.Standbys[address.Holder].List) == 0 || !o.View.Reachable(address.IP) {
+	if !o.View.Live(address.Holder) && len(o.View.Standbys[address.Holder].List) == 0 || !o.viewFor(c).Reachable(address.IP) {
 		a.addressEpoch, a.ticket = 0, 0
 		return
 	}
@@ -144,14 +144,16 @@ func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation) {
 // answer to any of the tries counts.
 func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, tries int) {
 	ip := wanted.Near
-	suits := func(ip netip.Addr) bool { return ip.Is6() == wanted.IPv6 && o.Addresses.Lasting(ip) }
+	suits := func(ip netip.Addr) bool { return ip.Is6() == wanted.IPv6 && o.Addresses.Lasting(ip) && o.viewFor(c).Reachable(ip) }
 	if !suits(ip) && o.Addresses.Holds(c.near) {
 		ip = c.near // Both anchors then go to one heir.
 	}
 	if !suits(ip) {
 		ip = o.Addresses.Home(wanted.IPv6)
 	}
-	ip = o.anchorFor(wanted, ip)
+	if better := o.anchorFor(wanted, ip); o.viewFor(c).Reachable(better) {
+		ip = better
+	}
 	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
 		last, open := c.takeAllocation(ticket)
 		if !open {

@@ -19,6 +19,7 @@ const maxWithheld = 64
 // muting keeps an end from being told that it is on hold, transferred or cleared while its anchor may still pass
 // audio. The order and the message can take different ways, and the order can be lost. Only that end's messages
 // wait; the call goes on. They wait for as long as it takes: a holder that answers nobody is replaced.
+// Only an emergency call does not wait for a server that cannot be, which may be its holder's standby (bypass.go).
 type muting struct {
 	unconfirmed bool
 	source      netip.AddrPort // The anchor whose audio it passed, if that is known.
@@ -92,7 +93,7 @@ func (o *Owner) tellMuted(c *hosted) {
 			})
 		}
 		former := func(other *anchor) bool { return other != a && other.ticket != 0 && sameEnd(other.spec, a.spec) }
-		if (dry || a.ticket == 0) && !slices.ContainsFunc(c.anchors, former) || !a.spec.Mute {
+		if (dry || a.ticket == 0) && !slices.ContainsFunc(c.anchors, former) || !a.spec.Mute || a.waited > 0 && o.viewFor(c) != o.View {
 			o.stopWithholding(c, a)
 		}
 	}

@@ -73,6 +73,7 @@ type Config struct {
 type Owner struct {
 	Config
 	pacer      pacer
+	bypass     bypass
 	nextOnward time.Time                // onward.go
 	deaf       map[deafServer]time.Time // silenced.go
 

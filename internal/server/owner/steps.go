@@ -105,7 +105,7 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 
 func (o *Owner) env(c *hosted) *call.Env {
 	return &call.Env{
-		Now: o.Now(), Node: o.Name, Self: o.Self, View: o.View, Directory: o.Directory(), Rand: o.Rand, CallKey: o.CallKey,
+		Now: o.Now(), Node: o.Name, Self: o.Self, View: o.viewFor(c), Directory: o.Directory(), Rand: o.Rand, CallKey: o.CallKey,
 		Home: o.home(), TLSPort: o.TLSPort, Trunks: o.Trunks, SentAt: c.sentAt,
 	}
 }

@@ -55,6 +55,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 			n.merger().Serve(mux)
 			serveFormat(mux)
 			serveLevel(mux)
+			n.unsaved.Serve(mux)
 		},
 	})
 	if err != nil {

@@ -59,7 +59,7 @@ type node struct {
 	spool        atomic.Pointer[spool.Spool] // Nil unless the node is a server.
 	delivery     *delivery.Config            // Nil unless the node is a member.
 	reserve      ledger.Reserve
-	unsaved      *unsaved.Folder               // Nil unless the node is a server.
+	unsaved      *unsaved.Folder
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
@@ -109,6 +109,7 @@ func runOnce(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *s
 	}
 	n := &node{cfg: cfg, secret: secret, log: log, changed: make(chan struct{})}
 	n.view.Store(&cluster.View{})
+	n.openUnsaved()
 	if cfg.Server {
 		if err := n.checkGate(); err != nil {
 			return err
@@ -211,6 +212,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	if err := n.awaitOldestLevel(ctx); err != nil {
 		return err
 	}
+	n.keepUnsaved(ctx, group)
 	group.Go(func() error { return n.deliver(ctx) })
 	group.Go(func() error { return n.readQueues(ctx) })
 	if n.shelf, err = marks.Listen(ctx, n.cfg.Endpoint, n.store.TLS(), n.log); err != nil {
@@ -224,7 +226,6 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		})
 		group.Go(func() error { return n.relight(ctx) })
 		n.spool.Store(n.startSpool())
-		n.keepUnsaved(ctx, group)
 		defer n.spool.Load().Close()
 		return n.serve(ctx)
 	}

@@ -69,6 +69,17 @@ func (d *disk) Put(id ident.CallID, file []byte) {
 // Put implements spool.Disk.
 func (n *node) Put(id ident.CallID, file []byte) { n.disk.Put(id, file) }
 
+// Get implements spool.Disk.
+func (n *node) Get(id ident.CallID) []byte {
+	if n.disk == nil {
+		return nil
+	}
+	return n.disk.files[id]
+}
+
+// Spread implements spool.Disk. The members have no disks here.
+func (n *node) Spread(ident.CallID, []byte) {}
+
 func (n *node) ping(_ netip.Addr, answered func()) {
 	if f := n.world.faults; n.pings && !slices.Contains(f.unheard, n) && !slices.Contains(f.unhearing, n) {
 		answered()

@@ -243,3 +243,48 @@ func TestAnUnsavedCallsRecordOutlivesEveryServerOnAnyDisk(t *testing.T) {
 		s.expectOneRecord()
 	})
 }
+
+// The ledger has the call as it rang.
+func TestAnUnsavedCallIsNotRungAgainAfterEveryServerIsLost(t *testing.T) {
+	tellIn(t, Plan{Office: true}, func(s *stage) {
+		w := s.world
+		for _, n := range w.nodes {
+			n.disk = new(disk)
+		}
+		caller, service := s.callHelp()
+		s.pause(time.Second)
+		w.store.savesStalled = w.now + time.Hour
+		s.answerHelp(caller, service)
+		s.pause(8 * time.Second)
+		s.endHelp(caller, service)
+		s.pause(time.Second)
+		w.faults.strike(Fault{Kind: PowerCut, For: 40 * time.Second}, s.world.nodes[0])
+		s.pause(39 * time.Second)
+		w.store.savesStalled = 0
+		s.pause(10 * time.Second)
+		if s.expectOneRecord(); s.record().BillableMS < 8000 || w.street.ends[len(w.street.ends)-1] != service {
+			s.broken("the record is %+v, and the last end %v", s.record(), w.street.ends[len(w.street.ends)-1])
+		}
+	})
+}
+
+func TestAnUnsavedCallsEventsOutliveItsServer(t *testing.T) {
+	tellEach(t, Plan{Office: true, Followed: true}, []string{"never stored", "stored as it rang"}, func(s *stage, how string) {
+		w := s.world
+		stall := func(now string) {
+			if now == how {
+				w.store.savesStalled = w.now + 9*time.Second
+				w.faults.noteBlow(span{w.now, w.store.savesStalled + recoveryTime}, w.nodes...)
+			}
+		}
+		stall("never stored")
+		caller, service := s.callHelp()
+		stall("stored as it rang")
+		s.answerHelp(caller, service)
+		s.pause(2 * time.Second)
+		w.faults.strike(Fault{Kind: Crash}, s.runner().node)
+		s.pause(10 * time.Second)
+		s.endHelp(caller, service)
+		s.expectOneRecord()
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/call/order"
 	"stayline/internal/call/queue"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/records"
 	"stayline/internal/sip"
@@ -80,6 +81,16 @@ type Spooled struct {
 	// Stored withdraws the earlier ones for the call's id.
 	Stored bool   `cbor:"5,keyasint,omitempty"`
 	Number uint64 `cbor:"6,keyasint,omitempty"`
+	// Notes are those of the writes that the ledger may lack, such as events and a recording's draft.
+	Notes []SpooledNotes `cbor:"7,keyasint,omitempty" level:"5"`
+	// Whole, in a file, is the copy from which that was made.
+	Whole *Spooled `cbor:"8,keyasint,omitempty" level:"5"`
+}
+
+// SpooledNotes are the notes of one write.
+type SpooledNotes struct {
+	SavedAt time.Time   `cbor:"1,keyasint" level:"5"`
+	Txns    []notes.Txn `cbor:"2,keyasint" level:"5"`
 }
 
 // Kept answers a Spooled that came from the call's owner.

@@ -26,21 +26,23 @@ func (a archive) List(_ context.Context, query records.Query) (page records.Page
 
 func TestOnlyTheLastFileOfACallWithoutARecordIsRecovered(t *testing.T) {
 	dir, log := t.TempDir()+"/unsaved", slog.New(slog.DiscardHandler)
-	folder := New(dir, log)
+	folder := Open(dir, log)
+	ended, end := context.WithCancel(t.Context())
+	end()
 	expect := func(stored archive, want map[ident.CallID]string) {
 		t.Helper()
 		got := map[ident.CallID]string{}
-		err := New(dir, log).Recover(t.Context(), stored, func(id ident.CallID, file []byte) error {
+		restarted := Open(dir, log)
+		err := restarted.Recover(t.Context(), stored, func(id ident.CallID, file []byte) error {
 			got[id] = string(file)
 			return nil
 		})
+		restarted.Write(ended)
 		if !errors.Is(err, stored.err) || !maps.Equal(got, want) {
 			t.Errorf("got %v and %v, want %v", got, err, want)
 		}
 	}
 	expect(archive{}, nil)
-	ended, end := context.WithCancel(t.Context())
-	end()
 	for _, puts := range []map[ident.CallID][]byte{{"a": []byte("1"), "b": []byte("1"), "c": []byte("1")}, {"a": []byte("2"), "b": nil, "d": nil}} {
 		for id, file := range puts {
 			folder.Put(id, file)

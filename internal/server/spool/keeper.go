@@ -28,6 +28,7 @@ type Keeper struct {
 	claim  func([]takeover.Bid)
 	learn  func(ident.CallID, ident.Incarnation, ident.Epoch)
 	copies map[ident.CallID]*kept
+	left   map[ident.CallID]*kept // Those from the disk that have revised a call, until its claim.
 	// settled has the calls whose copies are dealt with, and for how many rounds another keeper may still send one.
 	settled map[ident.CallID]int
 	round   loop.Timer
@@ -39,12 +40,16 @@ type kept struct {
 	// bid is the serial of the older version for which this server has bid, and recorded says that that has its record.
 	bid       ident.Serial
 	recorded  bool
+	storedAt  time.Time // When that version was saved.
 	admitting bool
 }
 
 // NewKeeper bids for a call with claim. It tells learn of a call's owner, so that no copy of its INVITE begins it again.
 func NewKeeper(s *Spool, claim func([]takeover.Bid), learn func(ident.CallID, ident.Incarnation, ident.Epoch)) *Keeper {
-	return &Keeper{Spool: s, began: s.cfg.Now(), claim: claim, learn: learn, copies: map[ident.CallID]*kept{}, settled: map[ident.CallID]int{}}
+	return &Keeper{
+		Spool: s, began: s.cfg.Now(), claim: claim, learn: learn,
+		copies: map[ident.CallID]*kept{}, left: map[ident.CallID]*kept{}, settled: map[ident.CallID]int{},
+	}
 }
 
 // Take keeps or drops a copy, which comes from the call's owner or from another keeper.
@@ -61,9 +66,7 @@ func (k *Keeper) Take(from ident.Incarnation, latest peer.Spooled) {
 			k.learn(id, owner, latest.Call.Epoch)
 		}
 		k.copies[id] = &kept{Spooled: latest}
-		if latest.Call.Epoch <= 1 && (latest.Value != nil || latest.Record != nil) { // Else the ledger has had it.
-			k.writeDown(latest, k.cfg.View.Servers[owner].Name)
-		}
+		k.cfg.Disk.Put(id, k.fileOf(latest, k.cfg.View.Servers[owner].Name, false))
 		if from == owner {
 			k.cfg.SendPeer(owner, peer.Message{Kept: &peer.Kept{Call: id, Number: latest.Number}})
 		} else {
@@ -118,10 +121,13 @@ func (o Owners) Find(id ident.CallID, done func(cluster.Head, error)) {
 // Revise gives a lost server's call what its copy says, if that is the newer.
 func (k *Keeper) Revise(listed *callstore.Listed) {
 	c, stored := k.copies[listed.ID], listed.Summary
+	if c == nil {
+		c = k.leftOnDisk(listed.ID)
+	}
 	if c == nil || stored.SavedUnder > c.Call.Epoch || c.Value != nil && c.Call.Summary.SavedAt.Before(stored.SavedAt) {
 		return
 	}
-	c.bid, c.recorded = listed.Serial, stored.Ended
+	c.bid, c.recorded, c.storedAt = listed.Serial, stored.Ended, stored.SavedAt
 	listed.Summary, listed.Audio, listed.LastAlive = c.Call.Summary, c.Call.Audio, c.At
 	listed.Summary.Trials = stored.Trials
 	listed.Anchors, _ = codec.Decode[[]media.Spec](listed.Audio) // None for a call that rings or is over.
@@ -131,7 +137,8 @@ func (k *Keeper) Revise(listed *callstore.Listed) {
 func (k *Keeper) Claim(claims []callstore.Claim, done func([]callstore.Claimed, error)) {
 	var copies map[int]*kept // A copy may be dropped before the answer comes.
 	for i, claim := range claims {
-		if c := k.copies[claim.Was.ID]; c != nil && c.bid == claim.Was.Serial {
+		if c := cmp.Or(k.copies[claim.Was.ID], k.left[claim.Was.ID]); c != nil && c.bid == claim.Was.Serial {
+			delete(k.left, claim.Was.ID)
 			if copies == nil {
 				copies = map[int]*kept{}
 			}
@@ -148,7 +155,7 @@ func (k *Keeper) Claim(claims []callstore.Claim, done func([]callstore.Claimed, 
 	})
 }
 
-// replace gives a claim's outcome the copy's call, and stores a record that the ledger lacks. A call that is over counts as not won.
+// replace gives a claim's outcome the copy's call, and stores the record and notes that the ledger lacks. A call that is over counts as not won.
 func (k *Keeper) replace(outcome *callstore.Claimed, c *kept, owned cluster.Owned) {
 	write, machine := k.writeOf(c, owned)
 	if !write.Done && machine == nil {
@@ -157,7 +164,7 @@ func (k *Keeper) replace(outcome *callstore.Claimed, c *kept, owned cluster.Owne
 	if c.recorded {
 		write.Record = nil
 	}
-	if write.Done || write.Record != nil {
+	if write.Done || write.Record != nil || write.Notes != nil {
 		l := k.line(owned.ID, outcome.Version)
 		l.queue, outcome.Version = append(l.queue, &request{writes: []callstore.Write{write}}), callstore.Spooled
 		k.goAhead(l)
@@ -168,7 +175,7 @@ func (k *Keeper) replace(outcome *callstore.Claimed, c *kept, owned cluster.Owne
 
 // writeOf returns no machine for a call that is over or unreadable.
 func (k *Keeper) writeOf(c *kept, owned cluster.Owned) (write callstore.Write, machine call.Machine) {
-	write = callstore.Write{Owned: owned, Record: c.Record, Done: c.Value == nil, Insist: true}
+	write = callstore.Write{Owned: owned, Record: c.Record, Notes: notesAfter(c.Notes, c.storedAt), Done: c.Value == nil, Insist: true}
 	if write.Done {
 		return write, nil
 	}

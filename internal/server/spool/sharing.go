@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
+	"stayline/internal/ledger/notes"
 )
 
 const (
@@ -55,11 +57,13 @@ func countDown(rounds map[ident.CallID]int, id ident.CallID) {
 
 func (s *Spool) spread(latest peer.Spooled) {
 	s.tellAll(latest)
-	if id := latest.Call.ID; latest.Stored || s.lines[id].version.Admitted() {
+	id := latest.Call.ID
+	if latest.Stored {
 		s.cfg.Disk.Put(id, nil)
-	} else {
-		s.writeDown(latest, s.cfg.Name)
+		return
 	}
+	s.cfg.Disk.Put(id, s.fileOf(latest, s.cfg.Name, true))
+	s.cfg.Disk.Spread(id, s.fileOf(latest, s.cfg.Name, false))
 }
 
 func (s *Spool) tellAll(latest peer.Spooled) {
@@ -87,6 +91,19 @@ func (s *Spool) copyOf(id ident.CallID) peer.Spooled {
 		if latest.Call.Owner = s.cfg.Self; !w.Done {
 			latest.Value = w.Machine.Encode(s.cfg.View.Level)
 		}
+		if w.Notes != nil {
+			latest.Notes = append(latest.Notes, peer.SpooledNotes{SavedAt: w.Owned.Summary.SavedAt, Txns: w.Notes})
+		}
 	}
-	return latest
+	return level.Trim(s.cfg.View.Level, latest)
+}
+
+// notesAfter returns those of a copy's notes that the ledger lacks, if it has the save of the given time.
+func notesAfter(all []peer.SpooledNotes, stored time.Time) (txns []notes.Txn) {
+	for _, noted := range all {
+		if noted.SavedAt.After(stored) {
+			txns = append(txns, noted.Txns...)
+		}
+	}
+	return txns
 }

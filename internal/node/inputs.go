@@ -101,6 +101,7 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
 		if !verdict.Asked {
 			in.relay.Await(verdict.Incarnation)
+			in.marks.Reported(verdict)
 		}
 		given := clock.BootNow()
 		in.loop.Hurry(func() { in.server.Reported(verdict.Aged(clock.BootNow().Sub(given))) })

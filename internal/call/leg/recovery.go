@@ -207,7 +207,7 @@ func (s Recovery) loseAddress() {
 	}
 	s.Life.Reroute()
 	s.Route().leaveAddress()
-	if s.State == Ringing && !s.Ours && (!planned && !s.Call.Status().Emergency || s.Path.Lost()) {
+	if s.State == Ringing && !s.Ours && (!planned || s.Path.Lost()) && !s.Call.Status().Emergency {
 		s.Call.End(routing.ServerLost, s.Now) // Its CANCEL could no longer reach us.
 	}
 	s.Path.StaleContact = s.State == Up

@@ -58,8 +58,8 @@ func (s *Snapshot) Emergency(tenant, dialled string) (Emergency, bool) {
 	return Emergency{}, false
 }
 
-// Outranks reports whether the number wins over a tenant's extension with the same digits, which only an earlier release
-// can have stored. It does unless it is for all tenants, and means an emergency only in other countries than this tenant's.
+// Outranks reports whether the number wins over a tenant's extension with the same digits.
+// It does unless it is for all tenants, and means an emergency only in other countries than this tenant's.
 func (n Emergency) Outranks(dir Directory, tenant string) bool {
 	t, _ := dir.Tenant(tenant)
 	_, american := dir.Emergency(tenant, americanEmergency) // Without that, a tenant with no country code may be anywhere.
@@ -118,13 +118,13 @@ func (e *edit) emergency(at place, number Emergency) {
 	e.put(at, number.Ref(), codec.Encode(number))
 }
 
-// checkCaptures refuses to give an extension and an emergency number of one tenant the same digits, whichever comes last.
+// checkCaptures refuses to give an extension and an emergency number of one tenant the same digits, whichever comes last, if the number would win.
 // What is stored already stands in the way of no change.
 func (e *edit) checkCaptures(next *Snapshot, change Change) {
 	touched := map[string]bool{}
 	for key, value := range e.writes {
 		switch ref := refOf(key); {
-		case value == nil:
+		case value == nil && ref.Kind != KindEmergency: // Without 911, another number may win.
 		case ref.Kind == KindTenant:
 			touched[ref.Name] = true
 		case ref.Kind == KindEmergency || slices.Contains(extensionKinds, ref.Kind):
@@ -139,18 +139,18 @@ func (e *edit) checkCaptures(next *Snapshot, change Change) {
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(touched)) {
 		for number := range next.emergencyNumbers(tenant) {
-			if rival, clashes := next.rival(tenant, number); clashes && !e.hopeless() && !e.hadClash(next, tenant, number) {
+			if rival, clashes := next.rival(tenant, number); clashes && number.Outranks(next, tenant) && !e.hopeless() && !e.hadClash(tenant, number) {
 				e.failCapture(change, number, rival)
 			}
 		}
 	}
 }
 
-// hadClash reports whether the digits had both meanings before the change, and the extension loses nothing by it.
-func (e *edit) hadClash(next *Snapshot, tenant string, number Emergency) bool {
+// hadClash reports whether the number had won over the extension before the change.
+func (e *edit) hadClash(tenant string, number Emergency) bool {
 	old, listed := e.base.Emergency(tenant, number.Number)
 	_, existed := e.base.rival(tenant, number)
-	return listed && existed && (old.Outranks(e.base, tenant) || !number.Outranks(next, tenant))
+	return listed && existed && old.Outranks(e.base, tenant)
 }
 
 // failCapture blames the extension if it is new, and otherwise the number or the tenant's country.

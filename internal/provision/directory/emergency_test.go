@@ -136,3 +136,13 @@ func TestAStoredClashLoadsIsNamedAndBlocksNoChange(t *testing.T) {
 		t.Error("the extension that rang was captured")
 	}
 }
+
+func TestAnotherCountrysNumberForAllMayHaveAnExtensionsDigits(t *testing.T) {
+	s := twoCountries(t, giving(Tenant{Name: "us", Phones: []Phone{{Extension: "112", Password: "p"}}}), listing(Emergency{Number: "112"}, Emergency{Number: "911"}))
+	if _, _, err := Open(nil).With(Change{File: s.Export(true)}); err != nil {
+		t.Errorf("the export: %v", err)
+	}
+	if _, _, err := s.With(Change{Delete: []Ref{Emergency{Number: "911"}.Ref()}}); err == nil {
+		t.Error("the extension that rang was captured")
+	}
+}

@@ -258,6 +258,7 @@ func (d *dialler) prepareInvites(s *step) {
 			l.Place.Second = s.Now.Unix()
 		}
 		out.Prepare(s.On(l), waiting)
+		d.awaitCallBack(s, l)
 		d.Gathered()
 	}
 }
@@ -580,5 +581,9 @@ func (s huntLegs) Reached(target *routing.Target) {
 			return 1 - min(len(s.Trunks.Flows(trunk)), 1)
 		}
 		target.Trunks = slices.SortedStableFunc(slices.Values(target.Trunks), func(x, y string) int { return cmp.Compare(lateness(x), lateness(y)) })
+	} else if slices.ContainsFunc(target.Trunks, s.isDisabled) { // The hunt would give up a slow or busy trunk for one that takes nothing.
+		if inService := slices.DeleteFunc(slices.Clone(target.Trunks), s.isDisabled); len(inService) > 0 {
+			target.Trunks = inService
+		}
 	}
 }

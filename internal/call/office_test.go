@@ -14,6 +14,7 @@ import (
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/lamps"
+	"stayline/internal/store"
 )
 
 // office adds a feature server, and what goes with one, to the usual provisioning.
@@ -46,6 +47,9 @@ func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
 			if w.alerts = append(w.alerts, r); !w.webhookDown {
 				later(call.Alerted{Alert: r})
 			}
+		case call.AwaitCallBack:
+			write := w.view.AwaitCallBack(r.CallBack, w.now)[0].Then[0]
+			w.view, _ = w.view.With(w.view.Rev+1, []store.Entry{{Key: write.Key, Value: write.Value}})
 		case call.Ask:
 			later(w.answer(r))
 		default:

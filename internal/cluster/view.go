@@ -181,6 +181,7 @@ type View struct {
 
 	lastRev, membersRev, floorRev store.Revision
 	gone                          []ident.NodeName
+	callBacks                     map[string]CallBack // By key.
 }
 
 // Fenced reports whether the incarnation is known to be fenced. One that is newer than the view is not.
@@ -250,6 +251,7 @@ func (v *View) With(rev store.Revision, changes []store.Entry) (*View, error) {
 	next.Rev = rev
 	next.Servers, next.Addresses = toChange(v.Servers, serverPrefix, changes), toChange(v.Addresses, addressPrefix, changes)
 	next.Trunks, next.Standbys = toChange(v.Trunks, trunkPrefix, changes), toChange(v.Standbys, standbysPrefix, changes)
+	next.callBacks = toChange(v.callBacks, callBackPrefix, changes)
 	for _, entry := range changes {
 		if err := next.apply(entry); err != nil {
 			return nil, fmt.Errorf("%s: %w", entry.Key, err)
@@ -278,6 +280,8 @@ func (v *View) apply(entry store.Entry) (err error) {
 		}
 	case strings.HasPrefix(entry.Key, followedPrefix):
 		err = v.applyFollowed(entry)
+	case strings.HasPrefix(entry.Key, callBackPrefix):
+		err = v.applyCallBack(entry)
 	case entry.Deleted:
 		maps.DeleteFunc(v.Servers, func(_ ident.Incarnation, s Server) bool { return s.Key() == entry.Key })
 		maps.DeleteFunc(v.Addresses, func(_ netip.Addr, a Address) bool { return a.Key() == entry.Key })

@@ -228,7 +228,7 @@ func (s *Server) wire(cfg Config) {
 		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: s.spooled, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
 		Routes: s.routes, Router: s.router, Takeover: s.takeover, Copies: s.copies, AskReplacement: cfg.AskReplacement,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
-		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{s.routeSoon, cfg.Office, calls, cfg.Seal, s.dispatch}.serve,
+		Show: func(shown lamps.Call) { cfg.Office.Show(shown) }, Serve: services{s.routeSoon, cfg.Office, calls, cfg.Seal, s.dispatch, env}.serve,
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,

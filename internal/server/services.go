@@ -11,10 +11,12 @@ import (
 	"stayline/internal/ledger/notes"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/callstore"
+	"stayline/internal/server/part"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/push"
 	"stayline/internal/sip/shaken"
 	"stayline/internal/sounds"
+	"stayline/internal/store"
 )
 
 // Office is what calls need from outside the cluster, and what a tenant sees of them. No method blocks, and each calls done from any goroutine.
@@ -39,6 +41,7 @@ type services struct {
 	store    *callstore.Store
 	seal     sounds.Sealer
 	dispatch func(call.Dispatch)
+	env      *part.Env
 }
 
 func (s services) serve(request call.Request, answer func(call.Event)) {
@@ -59,6 +62,10 @@ func (s services) serve(request call.Request, answer func(call.Event)) {
 		})
 	case call.Dispatch:
 		s.dispatch(r)
+	case call.AwaitCallBack:
+		for _, txn := range s.env.View.AwaitCallBack(r.CallBack, s.env.Now()) {
+			s.env.Root.Submit(txn, func(store.Result) {})
+		}
 	case call.Tell:
 		s.route(peer.ToOwner{Call: r.To, Told: &r.Message})
 	case call.Ask:

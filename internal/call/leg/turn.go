@@ -202,7 +202,7 @@ func (t *Turn) TrunkOf(l *Leg) directory.Trunk {
 func (t *Turn) TrunkMoves(name string) bool {
 	trunk, _ := t.Directory.Trunk(name)
 	record, known := t.View.Trunks[name]
-	return known && (!t.View.Reachable(record.IP) || trunk.Register && record.Registering())
+	return known && (!t.View.Reachable(record.IP) || trunk.Register && !trunk.Disabled && record.Registering())
 }
 
 // TakenUntil returns a time before which the call has had all its events. A wait is given up as of then, since what it

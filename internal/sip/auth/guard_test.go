@@ -35,7 +35,8 @@ func newBench(t *testing.T) *bench {
 			{Name: "moved", Domain: "moved.test", Phones: []directory.Phone{{Extension: "100", AuthUser: "u1", Realm: "old", Password: "other"}}},
 		},
 		Trunks: []directory.Trunk{
-			{Name: "a", Host: "203.0.113.1:5070"}, {Name: "b", Host: "203.0.113.1:5080"}, {Name: "b2", Host: "203.0.113.1:5080"},
+			{Name: "a", Host: "203.0.113.1:5070"}, {Name: "away", Host: "203.0.113.1:5080", Disabled: true},
+			{Name: "b", Host: "203.0.113.1:5080"}, {Name: "b2", Host: "203.0.113.1:5080"},
 			{Name: "named", Host: "sip.carrier.test", Sources: []netip.Prefix{netip.MustParsePrefix("203.0.114.0/24")}},
 			{Name: "secure", Host: "203.0.113.9", Transport: "tls"},
 			{Name: "pbx", Host: "203.0.113.20", Transport: "tcp", Serves: []string{"acme"}},

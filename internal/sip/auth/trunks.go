@@ -45,15 +45,18 @@ func (g *Guard) trunkAt(dir directory.Directory, request *sipgo.Request, flow si
 	var nearest, account candidate
 	for _, trunk := range dir.Trunks() {
 		c := candidate{name: trunk.Name, fit: g.fit(&trunk, flow), feature: len(trunk.Serves) > 0}
+		if !trunk.Disabled {
+			c.inService = 1
+		}
 		switch {
 		case c.fit == fitsNot:
 			continue
 		case trunk.Name == named:
 			return named, true
-		case c.fit > nearest.fit:
+		case cmp.Or(c.fit-nearest.fit, c.inService-nearest.inService) > 0:
 			nearest = c
 		}
-		if c.user, c.domain = signsOf(&trunk, request); cmp.Or(c.user-account.user, c.fit-account.fit, c.domain-account.domain) > 0 {
+		if c.user, c.domain = signsOf(&trunk, request); cmp.Or(c.user-account.user, c.fit-account.fit, c.domain-account.domain, c.inService-account.inService) > 0 {
 			account = c
 		}
 	}
@@ -65,9 +68,9 @@ func (g *Guard) trunkAt(dir directory.Directory, request *sipgo.Request, flow si
 
 // candidate is a trunk whose addresses include a request's source.
 type candidate struct {
-	name              string
-	user, fit, domain int
-	feature           bool
+	name                         string
+	user, fit, domain, inService int
+	feature                      bool
 }
 
 // signsOf weighs what shows that a request is for a trunk's account. Its user counts for more in the Request-URI than in To.

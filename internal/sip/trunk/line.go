@@ -11,6 +11,7 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/inet"
+	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -38,6 +39,8 @@ type line struct {
 	claimed bool          // The record has, or is about to have, an epoch of this line's.
 	writing bool
 	stopped bool
+
+	callBackEnds loop.Timer
 
 	registration
 	removals

@@ -124,11 +124,21 @@ func (m *Manager) reconcile() {
 		}
 		if l != nil {
 			l.wanted, _ = m.dir.Trunk(name)
-			l.wanted.Register = l.wanted.Register && !l.wanted.Disabled // So the carrier sends its calls elsewhere.
+			l.wanted.Register = l.wanted.Register && (!l.wanted.Disabled || l.awaitsCallBack()) // So the carrier sends its calls elsewhere.
 			l.pin = cmp.Or(pins[name], l.ip)
 			l.advance()
 		}
 	}
+}
+
+// awaitsCallBack reports whether the trunk stays registered for an emergency service, and has the manager look again when that ends.
+func (l *line) awaitsCallBack() bool {
+	m := l.m
+	left := m.view.CallBacksUntil(func(c cluster.CallBack) bool { return c.Trunk == l.record.Name }).Sub(m.cfg.Loop.Now())
+	if left > 0 {
+		l.callBackEnds.Start(m.cfg.Loop, left, m.reconcile)
+	}
+	return left > 0
 }
 
 // Flows lead from the trunk's address to its hosts, best first. There are none while the trunk is down.
@@ -139,7 +149,7 @@ func (m *Manager) Flows(name string) []sip.Flow {
 		return nil
 	}
 	spec, _ := m.dir.Trunk(name)
-	if spec.Register && record.Registering() {
+	if spec.Register && !spec.Disabled && record.Registering() {
 		return nil // A carrier refuses calls from an address whose first REGISTER is still on its way.
 	}
 	var flows []sip.Flow

@@ -123,3 +123,21 @@ func TestNoNumberOfMovesLosesAContact(t *testing.T) {
 		}
 	}
 }
+
+func TestADisabledTrunkHasItsFlowsAndIsRegisteredOnlyForACallBack(t *testing.T) {
+	w, spec := newWorld(t, false, account), account
+	w.wantRegistered(1)
+	spec.Disabled = true
+	w.provision(spec)
+	wantUnregistered := func() {
+		t.Helper()
+		if w.Advance(time.Second); len(w.registered()) > 0 || len(w.managers[0].Flows("main")) != 1 {
+			t.Fatalf("the carrier has %q, and live calls the flows %v", w.registered(), w.managers[0].Flows("main"))
+		}
+	}
+	wantUnregistered()
+	w.put(cluster.CallBack{Trunk: "main", Number: "+12025550100", Until: w.Now().Add(61 * time.Second)})
+	w.wantRegistered(60)
+	w.Advance(time.Second)
+	wantUnregistered()
+}

@@ -144,7 +144,9 @@ func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation) {
 // answer to any of the tries counts.
 func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, tries int) {
 	ip := wanted.Near
-	suits := func(ip netip.Addr) bool { return ip.Is6() == wanted.IPv6 && o.Addresses.Lasting(ip) && o.viewFor(c).Reachable(ip) }
+	suits := func(ip netip.Addr) bool {
+		return ip.Is6() == wanted.IPv6 && o.Addresses.Lasting(ip) && o.viewFor(c).Reachable(ip)
+	}
 	if !suits(ip) && o.Addresses.Holds(c.near) {
 		ip = c.near // Both anchors then go to one heir.
 	}

@@ -94,6 +94,8 @@ func (o *Owner) viewFor(c *hosted) *cluster.View {
 
 // talksOnLoan reports whether a standby carries the call's audio. A carrier might refuse to have that moved.
 func (o *Owner) talksOnLoan(c *hosted) bool {
-	lent := func(a *anchor) bool { return a.ticket == 0 && a.spec.Bridges() && o.Loans[a.spec.Anchor.Addr()].Holder != 0 }
+	lent := func(a *anchor) bool {
+		return a.ticket == 0 && a.spec.Bridges() && o.Loans[a.spec.Anchor.Addr()].Holder != 0
+	}
 	return c.summary.Answered && !c.summary.Ended && slices.ContainsFunc(c.anchors, lent)
 }

@@ -77,7 +77,7 @@ func (n *node) startKeeper(ctx context.Context, own ledger.Copy) (*keeper.Keeper
 	return keeper.Start(ctx, keeper.Config{
 		Self: n.store.Self(), Dir: n.cfg.SoundsDir(), KeepFree: int64(n.cfg.Sounds.KeepFreeMB) << 20, Bucket: s3,
 		Client: n.sounds, Ledger: n.ledger, Copy: own, Leads: n.leads, Wanted: n.storesSound(), Troubles: &trouble.Node, Log: n.log,
-		MembersVersion: func() uint64 { return n.view.Load().Members.Version },
+		MembersVersion: func() uint64 { return n.view.Load().Members.Version }, Unsaved: n.unsaved.Has,
 	}), nil
 }
 

@@ -207,7 +207,7 @@ func TestSeedsOfUnsavedEmergencyCalls(t *testing.T) {
 
 // Another server's disk may be older than the owner's, as when that server was lost first.
 func TestAnUnsavedCallsRecordOutlivesEveryServerOnAnyDisk(t *testing.T) {
-	tellEach(t, Plan{Office: true}, []bool{false, true}, func(s *stage, ownersWorks bool) {
+	tellEach(t, Plan{Office: true, Followed: true}, []bool{false, true}, func(s *stage, ownersWorks bool) {
 		w := s.world
 		servers := w.nodes[:w.plan.Servers]
 		w.store.savesStalled = w.now + time.Hour

@@ -26,7 +26,7 @@ import (
 func (s *site) bring(chunks ...media.Chunk) {
 	dir := s.TempDir()
 	waiting := spool.Start(spool.Config{
-		Dir: dir, KeepFree: 1, Cluster: late.Cluster{Client: s.client, Ledger: s.log, Server: "d"}, Troubles: &trouble.Board{}, Log: storetest.Log(s.T),
+		Dir: dir, KeepFree: 1, Cluster: late.Cluster{Client: s.client, Ledger: s.log, Server: "d", Unsaved: s.isUnsaved}, Troubles: &trouble.Board{}, Log: storetest.Log(s.T),
 	})
 	defer waiting.Close()
 	var releases []func(bool)
@@ -153,4 +153,19 @@ func TestAMessageThatLacksALostServersSoundIsNotConfirmed(t *testing.T) {
 			t.Errorf("%+v: %v", story, err)
 		}
 	}
+}
+
+func TestTheSoundOfAnUnsavedCallIsKeptWithoutItsDraft(t *testing.T) {
+	s := newSite(t, nil)
+	s.unsaved.Store(true)
+	id := sounds.ID{Call: "0123456789abcdef01234567", Take: 1}
+	nettest.Must(t, s.client.Put(t.Context(), media.Chunk{File: id.String(), Epoch: 1, Audio: bytes.Repeat([]byte{1}, media.SampleRate)}))
+	time.Sleep(2500 * time.Millisecond) // The members look each second.
+	s.awaitDisks(0, 1)
+	cluster := late.Cluster{Client: s.client, Ledger: s.log, Unsaved: s.isUnsaved}
+	if stage := must(cluster.Stage(t.Context(), id)); stage != sounds.Drafted {
+		t.Errorf("a server is told that it is at stage %d", stage)
+	}
+	s.unsaved.Store(false)
+	s.awaitDisks(0, 0)
 }

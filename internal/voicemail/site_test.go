@@ -56,7 +56,10 @@ type site struct {
 	// membersVersion is that of the list of members.
 	membersVersion atomic.Uint64
 	calls          int
+	unsaved        atomic.Bool // Every call is.
 }
+
+func (s *site) isUnsaved(ident.CallID) bool { return s.unsaved.Load() }
 
 type member struct {
 	mostFiles int64
@@ -120,7 +123,7 @@ func (s *site) start(i int) {
 	log, leads := storetest.Log(s.T).With("member", i), func() bool { return i == 0 }
 	k := keeper.Start(ctx, keeper.Config{
 		Self: m.Member, Dir: m.dir, KeepFree: m.keepFree, Client: s.client, Ledger: linkedLog{s.log, m}, Copy: own, Leads: leads, Troubles: &m.troubles, Log: log,
-		MostFiles: m.mostFiles, Bucket: s.bucket, MembersVersion: s.membersVersion.Load, Wanted: func() bool { return s.dir.Load().StoresSound() },
+		Unsaved: s.isUnsaved, MostFiles: m.mostFiles, Bucket: s.bucket, MembersVersion: s.membersVersion.Load, Wanted: func() bool { return s.dir.Load().StoresSound() },
 	})
 	mux := http.NewServeMux()
 	k.Serve(mux)

@@ -73,6 +73,9 @@ func (f *Folder) Get(id ident.CallID) []byte {
 	return f.files[id].Data
 }
 
+// Has reports whether a call has a file.
+func (f *Folder) Has(id ident.CallID) bool { return f.Get(id) != nil }
+
 func (f *Folder) all() []dated {
 	f.mu.Lock()
 	defer f.mu.Unlock()

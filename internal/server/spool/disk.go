@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"slices"
 	"time"
 
 	"stayline/internal/base/codec"
@@ -11,6 +10,7 @@ import (
 	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/events"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/server/callstore"
 )
@@ -82,16 +82,24 @@ func (k *Keeper) Recover(id ident.CallID, file []byte) error {
 	}
 	write := callstore.Write{Owned: left.Call, Record: left.Record, Done: true}
 	if whole := left.Whole; whole != nil {
-		// Nothing would tell followers the end of a call that was cut off.
-		write.Notes = slices.DeleteFunc(notesAfter(whole.Notes, time.Time{}), func(txn notes.Txn) bool { return whole.Record == nil && isEvent(txn) })
+		if write.Notes = notesAfter(whole.Notes, time.Time{}); whole.Record == nil {
+			write.Notes = append(write.Notes, endOf(write.Notes, left.Record.Cause, whole.At))
+		}
 	}
 	k.Store.Save([]callstore.Write{write}, func([]callstore.Saved, error) {})
 	return nil
 }
 
-func isEvent(txn notes.Txn) bool {
-	return slices.ContainsFunc(txn.Put, func(note notes.Note) bool {
-		_, appends := note.Appends()
-		return appends
-	})
+// endOf returns the end of a call that was cut off, for each log to which the notes add its start.
+func endOf(txns []notes.Txn, cause string, at time.Time) (end notes.Txn) {
+	for _, txn := range txns {
+		for _, note := range txn.Put {
+			log, appends := note.Appends()
+			if event, _ := events.Read(note); appends && event.Type == "call.started" {
+				event.Type, event.Cause, event.At = "call.ended", cause, at
+				end.Put = append(end.Put, event.In(log))
+			}
+		}
+	}
+	return end
 }

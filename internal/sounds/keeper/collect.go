@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"stayline/internal/base/chore"
 	"stayline/internal/ledger"
@@ -28,7 +29,7 @@ func (k *Keeper) collectChunks(ctx context.Context) error {
 		return nil
 	}
 	ids, err := folder.Recordings()
-	if err != nil || len(ids) == 0 {
+	if ids = slices.DeleteFunc(ids, func(id sounds.ID) bool { return k.Unsaved(id.Call) }); err != nil || len(ids) == 0 {
 		return err
 	}
 	last := folder.History()

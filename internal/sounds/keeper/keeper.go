@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"stayline/internal/base/chore"
+	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
@@ -51,6 +52,8 @@ type Config struct {
 	Leads func() bool
 	// MembersVersion returns that of the list of members.
 	MembersVersion func() uint64
+	// Unsaved reports whether a call has gone on past what the ledger has of it, which may then lack its drafts.
+	Unsaved func(ident.CallID) bool
 	// Wanted reports whether anything is provisioned that would store sound.
 	Wanted   func() bool
 	Troubles *trouble.Board

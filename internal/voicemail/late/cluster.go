@@ -19,6 +19,8 @@ type Cluster struct {
 	*client.Client
 	Ledger replica.Log
 	Server ident.NodeName
+	// Unsaved reports whether a call has gone on past what the ledger has of it, which may then lack its drafts.
+	Unsaved func(ident.CallID) bool
 }
 
 func (c Cluster) book() ledger.Notebook { return ledger.Notebook{Log: c.Ledger} }
@@ -42,7 +44,11 @@ func (c Cluster) Announce(ctx context.Context, calls []ident.CallID) error {
 
 // Stage implements spool.Cluster.
 func (c Cluster) Stage(ctx context.Context, id sounds.ID) (sounds.Stage, error) {
+	unsaved := c.Unsaved(id.Call) // Afterwards, the ledger's answer could be older.
 	f, err := find(ctx, c.book(), id)
+	if unsaved && f.stage == sounds.Gone {
+		return sounds.Drafted, err
+	}
 	return f.stage, err
 }
 

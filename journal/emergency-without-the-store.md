@@ -42,14 +42,45 @@ Two wrong guesses cost less. A drain marks every save as an offer, so an offer c
 **What is left.**
 
 - While the store takes no writes, nobody takes a lost server's calls over. An unsaved call waits for that as a saved one does.
-- If every server is lost and the ledger has an older version of the call, the record is made from that version.
 - A handover that was begun just before the store stopped holds up its call's signalling, as it does for any call.
 - The events of an unsaved call, and its place in the limits, come when the store is back. Its other legs pass the limits until then.
+
+## A lost server that cannot be fenced
+
+One full disk and one crash stop the store, and then nothing can be fenced. These are the steps of a call, and what each waited for.
+
+| Step | It waited for | Now |
+|---|---|---|
+| The challenge, on TCP or TLS | The lost server, as a backup of the connection | One lapsed backup is excused after about 4 s. |
+| Whether it is an emergency call | The store, for a feature server's | One function routes it. |
+| Its first save | Nothing, after 1.5 s | The same |
+| The carrier's anchor, and the INVITE | The lost server, if that had the trunk | They leave from the call's own server. |
+| The trunk's registration | Any write of the trunk's record | Only a new epoch or Contact waits. |
+| The answer and the audio | The lost server, if it died while the call rang or talked | The call dials anew, or sends a re-INVITE. Audio that a standby carries stays there. |
+| The BYE | The lost server, as a standby of the anchor | It waits 0.6 s. |
+| The record, the events and the recording | A disk of a server's, for the record alone | Any server's or member's disk has all three. |
+
+With three real nodes, one full disk and one killed server, the carrier got the call after 1.8 s on UDP and on TCP. Before, it got none.
+
+**The trunk's server.** One option was a last resort in the hunt that dials from home. It would not have mended a call that rings or talks, nor its anchor. So the owner shows the call another view, in which the reported servers' addresses are lost fixed ones, and the existing repair does the rest. A report can be taken back, but that is safe here: the call keeps its owner, and only leaves an address that may still work.
+
+**The backup.** The holder must never go on without a backup whose old marks an heir could use, since TLS would then repeat a record number.
+
+| Option | Outcome |
+|---|---|
+| Excuse a reported backup as a fenced one is | Wrong. A report is taken back if the server returns before its fence, and the heir would then trust it. |
+| Tell the other backups | With two servers there is none, and an heir may reach only the excused one. |
+| Void a replica at any lapse of its lease | Not built. Stalls of 30 ms are common just when a holder dies. |
+| A replica is in doubt after a lapse of 3 s, and the holder excuses only after a longer one | Chosen. A backup cannot tell a cut from an outage of everybody, so a lone survivor of a long outage is distrusted too. |
+
+The holder goes by how long the grantors have not heard the backup. A grantor that has just restarted does not say that, so a backup that held a lease by its last run and was cut from the others could be excused too soon. Harm would also need the store to take no write and the holder to be lost. No test covers that.
+
+A call whose own server is lost, or a phone whose only address is on the lost server, still waits for the store. Either needs a new owner, and only a write can give one.
 
 ## When no place is left for the record
 
 At first only the owner wrote the record to its disk, and the loss of every server with that one disk was called unavoidable. Writing the proof showed that it was not, since the other servers have the copy, and disks. Each now writes the record too.
 A server that was lost early has an older version, so its file waits a minute for the owner's. If the owner's never comes, the record ends where that version does. `TestAnUnsavedCallsRecordOutlivesEveryServerOnAnyDisk` plays both cases.
 
-A record is still lost if the store takes no write, no server's disk takes one, and every server is lost before any of them works again. No design that lets the call go out can keep it. Take two runs with those faults, one with the call and one without. No disk has taken a write in either, and all memory is gone in both. So the cluster that starts again is the same, and makes the same records. It must make none in the second run, and so makes none in the first.
+A record is still lost if the store takes no write, no disk of a server or a member takes one, and every node is lost before any of them works again. No design that lets the call go out can keep it. Take two runs with those faults, one with the call and one without. No disk has taken a write in either, and all memory is gone in both. So the cluster that starts again is the same, and makes the same records. It must make none in the second run, and so makes none in the first.
 The only other rule is to send nothing before some disk has the call, and then nobody reaches the emergency service in such a fault. That is worse than a missing record, which the carrier still has.

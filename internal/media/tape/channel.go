@@ -19,6 +19,7 @@ func (s span) with(other span) span {
 type channel struct {
 	reel
 	packets  backlog
+	lag      lag
 	newest   heard
 	keyed    bool   // That is a key's, and so does not say that silence follows.
 	unsure   bool   // Nothing came either way for a turn since, so only its next packet will show whether speech was lost.
@@ -31,14 +32,15 @@ type channel struct {
 }
 
 // wind puts the packets on the reel, and widens a span to what the channel then has.
-func (c *channel) wind(now int64, whole span) span {
-	c.packets.backdate()
-	for _, p := range c.packets {
+func (c *channel) wind(now int64, whole span, more bool) span {
+	packets := c.lag.pass(&c.reel, c.packets, now, more)
+	packets.backdate()
+	for _, p := range packets {
 		unbroken := p.ssrc == c.newest.ssrc && p.sequence == c.newest.sequence+1
 		placed := span{p.arrival, p.arrival}
 		if p.codec != media.NoCodec {
-			// A stream that is far behind its timestamps was not silent. As it catches up, it has no room for all its speech.
-			unbroken = unbroken && (!p.continues(c.last) || c.lastAt+p.aheadOf(c.last) >= p.arrival-slip)
+			// A stream that is far behind its timestamps was not silent.
+			unbroken = unbroken && (c.catchingUp || !p.continues(c.last) || c.lastAt+p.aheadOf(c.last) >= p.arrival-slip)
 			placed = c.place(p, unbroken)
 		}
 		if unbroken {
@@ -49,7 +51,7 @@ func (c *channel) wind(now int64, whole span) span {
 		c.newest, c.covered, c.reached = p, max(c.covered, placed.until), max(c.reached, placed.until)
 	}
 	// A turn that is late follows a freeze, in which the sender may have spoken.
-	if c.newest.codec == media.NoCodec && !c.keyed && c.covered > 0 && now-max(c.covered, c.presumed) < lateTurn {
+	if c.newest.codec == media.NoCodec && !c.keyed && len(c.lag.held) == 0 && c.covered > 0 && now-max(c.covered, c.presumed) < lateTurn {
 		if c.presumed = now; c.unsure {
 			c.hush(now - maxHush + lateTurn)
 		} else {

@@ -136,7 +136,7 @@ func (c *Conversation) run() {
 	defer recordings.Dec()
 	timer := time.NewTimer(rand.N(conversationTurn)) // A takeover starts hundreds at once.
 	defer timer.Stop()
-	for more := true; more; c.turn(more || c.recorder.running.Err() != nil) {
+	for more := true; more; c.turn(more) {
 		select {
 		case <-timer.C:
 			timer.Reset(conversationTurn)
@@ -161,7 +161,8 @@ func (c *Conversation) run() {
 }
 
 // turn stores all that has come since the last. Its chunk may overlap that one, which has a hole for each late packet.
-func (c *Conversation) turn(goesOn bool) {
+func (c *Conversation) turn(more bool) {
+	goesOn := more || c.recorder.running.Err() != nil // At an heir, then.
 	c.mu.Lock()
 	deaf := len(c.waiting[0])+len(c.waiting[1]) == 0
 	for i := range c.channels {
@@ -180,7 +181,7 @@ func (c *Conversation) turn(goesOn bool) {
 		whole = whole.with(c.prompts.wind(played))
 		far.prompted = c.prompts.lasts
 		for i := range c.channels {
-			whole = c.channels[i].wind(now, whole)
+			whole = c.channels[i].wind(now, whole, more)
 		}
 	})
 	if c.storeLosses(); whole.from >= whole.until {

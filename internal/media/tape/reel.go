@@ -16,7 +16,7 @@ const (
 	sampleTime = time.Second / media.SampleRate
 	// A timestamp that is further than slip from its packet's arrival has jumped.
 	slip = media.SampleRate
-	// longestStall is the most by which a message's first packet is taken to have been held up.
+	// longestStall is the most by which a packet is taken to have been held up.
 	longestStall = 30 * media.SampleRate
 	// lateness is how much audio is kept back from a chunk, for packets that come out of order.
 	lateness = int64(60 * time.Millisecond / sampleTime)
@@ -67,6 +67,8 @@ type reel struct {
 	crowded int64
 	// marksHoles leaves media.Absent, and nothing else so, where no packet lies.
 	marksHoles bool
+	// catchingUp says that a conversation's late packets are a backlog.
+	catchingUp bool
 
 	last   heard
 	lastAt int64 // The offset of the last packet.
@@ -90,7 +92,7 @@ func (r *reel) add(p heard) {
 	}
 	at, began := r.lastAt+p.aheadOf(r.last), p.arrival-int64(len(audio))
 	// A message has no other channel to keep up with, so what was held up on its way stays where it was said.
-	heldUp := !r.marksHoles && p.agreesWith(r.last)
+	heldUp := (!r.marksHoles || r.catchingUp) && p.agreesWith(r.last)
 	if !follows && !r.marksHoles {
 		r.begin(began)
 	}

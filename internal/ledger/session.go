@@ -241,8 +241,13 @@ func answersOf(result []byte, err error) (*coder, error) {
 // Do sends a command outside any session, and waits for its answer, and for that until the ledger is open. The command
 // may be applied again at any later time.
 func Do[A any](ctx context.Context, log replica.Log, command Command[A]) (A, error) {
+	return OnceOpen(ctx, func() (A, error) { return await[A](ctx, log.Propose, Lone(command)) })
+}
+
+// OnceOpen repeats a request until the ledger is open, or ctx ends.
+func OnceOpen[A any](ctx context.Context, request func() (A, error)) (A, error) {
 	for {
-		answer, err := await[A](ctx, log.Propose, Lone(command))
+		answer, err := request()
 		if !errors.Is(err, ErrNotOpen) || !clock.Pause(ctx, openPoll) {
 			return answer, err
 		}

@@ -79,7 +79,7 @@ func (r Reader) ListPacked(ctx context.Context, query records.Query) (records.Pa
 // can be any time after its start. So the oldest call without a record sets the bound.
 func (r Reader) CompleteUntil(ctx context.Context) (time.Time, error) {
 	until := clock.Now().Add(-ledger.AdmissionSlack)
-	oldest, err := ledger.Get(ctx, r.ledger, &ledger.FindOldest{})
+	oldest, err := ledger.OnceOpen(ctx, func() (ledger.Oldest, error) { return ledger.Get(ctx, r.ledger, &ledger.FindOldest{}) })
 	if err != nil {
 		return time.Time{}, err
 	}

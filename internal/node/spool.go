@@ -13,7 +13,7 @@ import (
 func (n *node) startSpool() *spool.Spool {
 	return spool.Start(spool.Config{
 		Dir: filepath.Join(n.cfg.DataDir, "unsent"), KeepFree: int64(n.cfg.Sounds.KeepFreeMB) << 20, Troubles: &trouble.Node, Log: n.log,
-		Cluster: late.Cluster{Client: n.sounds, Ledger: n.ledger, Server: n.cfg.Name, Unsaved: n.unsaved.Has},
+		Cluster: late.Cluster{Client: n.sounds, Ledger: n.ledger, Server: n.cfg.Name, Unsaved: n.unsaved.Has, Own: n.merger()},
 	})
 }
 

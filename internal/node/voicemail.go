@@ -50,7 +50,8 @@ func (n *node) mailboxes() voicemail.Mailboxes {
 }
 
 func (n *node) merger() late.Merger {
-	return late.Merger{Mailboxes: n.mailboxes(), Directory: n.delivery.Directory, Level: n.store.Level, Now: clock.Now}
+	current := func() directory.Directory { return n.provisioning.Current() }
+	return late.Merger{Mailboxes: n.mailboxes(), Directory: current, Level: n.store.Level, Now: clock.Now}
 }
 
 func (n *node) leads() bool { return n.leader(context.Background()) == n.cfg.Name }

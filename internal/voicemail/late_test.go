@@ -26,7 +26,7 @@ import (
 func (s *site) bring(chunks ...media.Chunk) {
 	dir := s.TempDir()
 	waiting := spool.Start(spool.Config{
-		Dir: dir, KeepFree: 1, Cluster: late.Cluster{Client: s.client, Ledger: s.log, Server: "d", Unsaved: s.isUnsaved}, Troubles: &trouble.Board{}, Log: storetest.Log(s.T),
+		Dir: dir, KeepFree: 1, Cluster: late.Cluster{Client: s.client, Ledger: s.log, Server: "d", Own: s.merger(), Unsaved: s.isUnsaved}, Troubles: &trouble.Board{}, Log: storetest.Log(s.T),
 	})
 	defer waiting.Close()
 	var releases []func(bool)
@@ -95,6 +95,18 @@ func TestAMessageWhoseSoundAllComesLateIsMadeAfterAll(t *testing.T) {
 	s.bring(all)
 	if c.heard(); len(s.notes(mailbox.EmptyPrefix)) > 0 || len(s.notes(mailbox.TenantsMessages(c.draft.Box.Tenant))) != 1 {
 		t.Errorf("the ledger has %v", s.notes(""))
+	}
+}
+
+func TestAServerGetsItsReceiptAmongMembersOfTheLastRelease(t *testing.T) {
+	s := newSite(t, nil)
+	for i := range s.members {
+		s.restart(i, func(m *member) { m.lacksMerge = true })
+	}
+	id := s.recordCall("acme", 0, 2*time.Second)
+	s.bring(media.Chunk{File: id.String(), Offset: secondBytes, Audio: bytes.Repeat([]byte{0x20}, secondBytes)})
+	if gaps := must(s.catalog().Get(t.Context(), id)).Gaps; len(gaps) > 0 {
+		t.Errorf("the gaps are %v", gaps)
 	}
 }
 

@@ -62,8 +62,8 @@ type site struct {
 func (s *site) isUnsaved(ident.CallID) bool { return s.unsaved.Load() }
 
 type member struct {
-	mostFiles int64
-	lacksMail bool
+	mostFiles             int64
+	lacksMail, lacksMerge bool
 	cluster.Member
 	*keeper.Keeper
 	dir      string
@@ -117,6 +117,10 @@ func (s *site) provision(file directory.File, messageDays int) {
 
 func (s *site) now() time.Time { return time.Now().Add(time.Duration(s.ahead.Load())) }
 
+func (s *site) merger() late.Merger {
+	return late.Merger{Mailboxes: s.Mailboxes, Directory: func() directory.Directory { return s.dir.Load() }, Level: func() level.Level { return level.Highest }, Now: s.now}
+}
+
 func (s *site) start(i int) {
 	m, own := s.members[i], ledger.Copy{State: s.log.State, Local: s.log}
 	ctx, cancel := context.WithCancel(s.Context())
@@ -127,7 +131,9 @@ func (s *site) start(i int) {
 	})
 	mux := http.NewServeMux()
 	k.Serve(mux)
-	late.Merger{Mailboxes: s.Mailboxes, Directory: func() directory.Directory { return s.dir.Load() }, Level: func() level.Level { return level.Highest }, Now: s.now}.Serve(mux)
+	if !m.lacksMerge {
+		s.merger().Serve(mux)
+	}
 	var serving sync.RWMutex // Closing the server waits for no request, which could then write to a folder that is being removed.
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == string(client.AskPut) {

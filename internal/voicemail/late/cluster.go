@@ -2,6 +2,7 @@ package late
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"stayline/internal/base/clock"
@@ -11,6 +12,7 @@ import (
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/client"
 	"stayline/internal/sounds/disk"
+	"stayline/internal/store/probe"
 	"stayline/internal/store/replica"
 )
 
@@ -21,6 +23,8 @@ type Cluster struct {
 	Server ident.NodeName
 	// Unsaved reports whether a call has gone on past what the ledger has of it, which may then lack its drafts.
 	Unsaved func(ident.CallID) bool
+	// Own takes the place of a member of level 4, which cannot merge.
+	Own Merger
 }
 
 func (c Cluster) book() ledger.Notebook { return ledger.Notebook{Log: c.Ledger} }
@@ -50,6 +54,14 @@ func (c Cluster) Stage(ctx context.Context, id sounds.ID) (sounds.Stage, error) 
 		return sounds.Drafted, err
 	}
 	return f.stage, err
+}
+
+// Merge implements spool.Cluster.
+func (c Cluster) Merge(ctx context.Context, id sounds.ID, chunks []sounds.Chunk) error {
+	if err := c.Client.Merge(ctx, id, chunks); !errors.Is(err, probe.ErrUnknownMethod) {
+		return err
+	}
+	return c.Own.merge(ctx, id, chunks)
 }
 
 // History implements spool.Cluster.

@@ -124,6 +124,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [prompts-digits-taps](prompts-digits-taps.md): Going on with a prompt, digits or a recording on another server.
 - [spoken-prompts](spoken-prompts.md): Choosing the voice.
 - [sound-files](sound-files.md): Keeping sound on the members' disks, outside Raft.
+- [late-sound](late-sound.md): Why a server deletes its sound only for a receipt, and how late sound is merged.
 - [queues](queues.md): Queues without a master.
 - [recording](recording.md): One file for a call that changes servers.
 - [rooms](rooms.md): Mixers that store nothing.

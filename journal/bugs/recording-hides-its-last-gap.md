@@ -12,7 +12,7 @@
 - A mixer tells its listeners of a missed party as a lack that is still open. A recording lists that only if it stops meanwhile, or if the party leaves.
 - The call gives its draft the last sign of each party whose bill it closes. So a party that sent comfort noise once and then vanished is listed by the same evidence that ends its bill.
 
-**What cannot be known.** A party that sends one packet of comfort noise and never any RTCP sends the same whether or not its audio is cut afterwards. If it still answers SIP, or is in another call of the same room, its silence counts as silence.
+**What cannot be known.** A party that sends one packet of comfort noise and never any RTCP sends the same whether or not its audio is cut afterwards. If it still answers SIP, or is in another call of the same room, its silence counts as silence. Between two parties it is [now listed as `doubt`](centre-recording-hides-gap-after-comfort-noise.md).
 
 **Cost.** In a room, a phone that stops sending without comfort noise or RTCP has up to 2 minutes of its last silence listed in the others' recordings.
 

@@ -1,6 +1,6 @@
 # Sound that waited for the members' disks was lost with its server, or past 128 MB
 
-**Fixed.**
+**Fixed.** The copy [now stays until it has a receipt](../late-sound.md).
 
 **How it showed.** While the members' disks hung, chunks waited in the memory of one incarnation's relay. A stop, a crash or a lost lease dropped them, and so did the 129th megabyte. `stayline drain` said that the node held nothing.
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/ledger/opening/openingtest"
 )
@@ -71,7 +72,11 @@ func opensWhole(t *testing.T, release build) {
 	c := found(t, release)
 	c.use(release)
 	held := c.holdings(release, stored...)
-	c.run(release, "backup saved --dir .", 0, "")
+	backup, stays := "backup saved --dir .", oldest
+	if release == previous {
+		backup, stays = backup+" --unencrypted", fmt.Sprint("level ", level.Four)
+	}
+	c.run(release, backup, 0, "")
 	c.kill(c.all()...)
 
 	salvaged := found(t, current, "--net", "127.79.0.0/16")
@@ -89,7 +94,7 @@ func opensWhole(t *testing.T, release build) {
 
 	c.restart(current, c.all()...)
 	c.expect("after the upgrade", held, stored...)
-	c.run(current, "status --dir .", 0, oldest)
+	c.run(current, "status --dir .", 0, stays)
 	if slices.Contains([]build{third, fourth, fifth}, release) { // These ran beside later releases, and the raised level shuts them out.
 		c.launch(release, "s3")
 		c.expectShutOut("s3")
@@ -105,4 +110,5 @@ func TestWhatTheSecondReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, se
 func TestWhatTheThirdReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, third) }
 func TestWhatTheFourthReleaseStoredOpensWhole(t *testing.T)   { opensWhole(t, fourth) }
 func TestWhatTheFifthReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, fifth) }
+func TestWhatTheSixthReleaseStoredOpensWhole(t *testing.T)    { opensWhole(t, sixth) }
 func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) { opensWhole(t, previous) }

@@ -36,9 +36,9 @@ func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 	fresh.kill(fresh.all()...)
 	restore := "restore --dir . " + filepath.Join(fresh.files.Dir, "saved")
 
-	c := found(t, previous, "--servers", "4")
+	c := found(t, sixth, "--servers", "4")
 	c.run(current, finish, 1, "upgrade every node")
-	c.run(previous, restore, 2, "but this build reads")
+	c.run(sixth, restore, 2, "but this build reads")
 	c.restart(current, "s1")
 	c.restart(current, "s2")
 	c.run(current, finish, 1, "upgrade")
@@ -61,7 +61,7 @@ func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 
 	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGCONT))
 	c.expectShutOut("s4")
-	c.launch(previous, "s4")
+	c.launch(sixth, "s4")
 	c.expectShutOut("s4")
 	c.restart(current, "s4")
 }
@@ -116,11 +116,11 @@ func TestAnOlderClusterIsToldTheStepToTakeAndCanTakeIt(t *testing.T) {
 		c.restart(fifth, name)
 	}
 	for _, name := range c.all() {
-		c.restart(previous, name)
+		c.restart(sixth, name)
 	}
 	refused("s2")
-	c.restart(previous, "s2")
-	c.run(previous, finish, 0, oldest)
+	c.restart(sixth, "s2")
+	c.run(sixth, finish, 0, oldest)
 	for _, name := range c.all() {
 		c.restart(current, name)
 	}

@@ -23,11 +23,12 @@ const (
 	third    build = "fcf2955"
 	fourth   build = "80de31e"
 	fifth    build = "ca0c8924"
-	previous build = "b9838188"
+	sixth    build = "b9838188"
+	previous build = "c6a36477"
 	current  build = "current"
 )
 
-// What the current build says of a cluster at its own level, and of one that a release has founded.
+// What the current build says of a cluster at its own level, and of one that sixth or an earlier release has founded.
 var highest, oldest = fmt.Sprint("level ", level.Highest), fmt.Sprint("level ", level.Oldest)
 
 // currentVariable passes the checkout's program to a test that runs again in namespaces of its own.
@@ -75,7 +76,7 @@ func TestMain(m *testing.M) {
 		defer os.RemoveAll(scratch)
 		_ = os.Setenv(currentVariable, filepath.Join(scratch, "stayline")) // The name is valid.
 		var making errgroup.Group
-		for _, b := range []build{first, second, third, fourth, fifth, previous, current} {
+		for _, b := range []build{first, second, third, fourth, fifth, sixth, previous, current} {
 			making.Go(func() error { return b.make(scratch) })
 		}
 		if err := making.Wait(); err != nil {

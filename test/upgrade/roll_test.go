@@ -26,11 +26,11 @@ func crash(id, at int) string {
 	return fmt.Sprintf("  - {id: c%d, at_s: %d, kind: machine_loss, target: oldest_server, for_s: 2, expect: survive}\n", id, at)
 }
 
-// roll has the lab judge calls through some steps. Each node runs the previous release, and the given builds at its next
+// roll has the lab judge calls through some steps. Each node runs a release, and the given builds at its next
 // starts. It returns the builds in the order in which they started, with "finished" where the level rose.
-func roll(t *testing.T, builds string, steps ...step) string {
+func roll(t *testing.T, from build, builds string, steps ...step) string {
 	t.Parallel()
-	previous.need(t)
+	from.need(t)
 	dir := nettest.MemoryDir(t)
 	scenario, err := os.ReadFile("testdata/roll.yaml")
 	nettest.Must(t, err)
@@ -43,7 +43,7 @@ func roll(t *testing.T, builds string, steps ...step) string {
 	nettest.Must(t, err)
 	words := append(nettest.OwnCores(t), current.path(), "lab", "run", filepath.Join(dir, "roll.yaml"), "--binary", node)
 	lab := exec.CommandContext(t.Context(), words[0], words[1:]...)
-	lab.Env = append(os.Environ(), "TMPDIR="+dir, "OLD="+previous.path(), "NEW="+current.path(), "BUILDS=old "+builds, "STARTS="+dir)
+	lab.Env = append(os.Environ(), "TMPDIR="+dir, "OLD="+from.path(), "NEW="+current.path(), "BUILDS=old "+builds, "STARTS="+dir)
 	output, err := lab.CombinedOutput()
 	t.Logf("%s", output)
 	nettest.Must(t, err)
@@ -55,20 +55,24 @@ func roll(t *testing.T, builds string, steps ...step) string {
 const thereAndBack = "old old old new new new old old old"
 
 func TestARollAndARollBackKeepEveryCall(t *testing.T) {
-	if started := roll(t, "new old", drain, drain, drain, drain, drain, drain); started != thereAndBack {
+	if started := roll(t, previous, "new old", drain, drain, drain, drain, drain, drain); started != thereAndBack {
 		t.Errorf("the starts were %s", started)
 	}
 }
 
 // An old server dies beside none, one and two new ones, and then a new one beside two, one and none.
 func TestACrashAtEachStepOfARollAndARollBackKeepsEveryCall(t *testing.T) {
-	if started := roll(t, "new old", crash, crash, crash, crash, crash, crash); started != thereAndBack {
+	if started := roll(t, previous, "new old", crash, crash, crash, crash, crash, crash); started != thereAndBack {
 		t.Errorf("the starts were %s", started)
 	}
 }
 
 func TestCallsOfTheOldReleaseOutliveTheFinishAndACrashAfterIt(t *testing.T) {
-	if started := roll(t, "finishing new", drain, drain, drain, crash, drain); started != "old old old new new new finished new new" {
-		t.Errorf("the starts were %s", started)
+	for _, from := range []build{previous, sixth} {
+		t.Run(string(from), func(t *testing.T) {
+			if started := roll(t, from, "finishing new", drain, drain, drain, crash, drain); started != "old old old new new new finished new new" {
+				t.Errorf("the starts were %s", started)
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"stayline/internal/base/level"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/provision/source"
@@ -83,6 +85,9 @@ func changeCommand(parent *cobra.Command, use, short string, read func(path stri
 		if rows := len(file.Change.Phones) + len(file.Change.Numbers); rows > 0 {
 			cmd.PrintErrf("checking %d rows\n", rows)
 		}
+		if err := checkLevel(cmd.Context(), client, file.Change); err != nil {
+			return err
+		}
 		changed, err := client.ChangeWith(cmd.Context(), file.Change, *dryRun, func(stage string) { cmd.PrintErrln(stage) })
 		if err != nil {
 			return file.Explain(err)
@@ -97,6 +102,18 @@ func changeCommand(parent *cobra.Command, use, short string, read func(path stri
 		printDiff(cmd.OutOrStdout(), changed.Diff, *dryRun)
 		return nil
 	})
+}
+
+// checkLevel does not leave that to the node, since one of an earlier release may take a value for something else.
+func checkLevel(ctx context.Context, client *api.Client, change directory.Change) error {
+	if change.Fits(level.Oldest) == nil {
+		return nil
+	}
+	status, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return badInput(change.Fits(status.Level))
 }
 
 func printDiff(out io.Writer, diff directory.Diff, dryRun bool) {

@@ -71,8 +71,12 @@ func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 	if id.Withheld { // RFC 3323 §4.1.1.3.
 		uri, id.Name, fields = anonymousURI, cmp.Or(id.Name, "Anonymous"), fields.With("Privacy", "id")
 	}
+	displaced := p.trunk.FromUser != "" && !id.Withheld && id.Number != ""
 	if p.trunk.FromUser != "" {
 		uri = sip.URI(p.trunk.FromUser, p.domain)
+	}
+	if displaced && (!p.carrier || isNumber(id.Number) && !p.trunk.Sign) { // The account says who pays. A signature is for the tenant's number.
+		id.Asserted = id.Number
 	}
 	if p.target.Label != "" && l.IsPhone() { // Every phone shows this name, and few show anything else.
 		id.Name = p.target.Label + ": " + cmp.Or(id.Name, id.Number)
@@ -87,7 +91,7 @@ func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 	} else if p.carrier {
 		fields += p.path[0].Signature + p.hunt.signatures[l.ID].putOn(l)
 	}
-	if p.carrier && id.Asserted != "" {
+	if (p.carrier || displaced) && id.Asserted != "" {
 		fields = fields.With("P-Asserted-Identity", "<"+p.uri(id.Asserted)+">")
 	}
 	return fields

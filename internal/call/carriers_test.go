@@ -241,3 +241,20 @@ func TestNoPassedHeaderShowsAHiddenParty(t *testing.T) {
 		})
 	}
 }
+
+func TestAForwardedCallerIsAssertedWhereFromHasTheAccount(t *testing.T) {
+	for _, hidden := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				f.Trunks[0].FromUser, f.Tenants[0].Phones[0].Forward = "account", &directory.Forward{Always: outside}
+			})
+			from := w.carrier("second")
+			if hidden {
+				from.Headers = "Privacy: id\r\n"
+			}
+			from.Dial(reception)
+			asserted := calltest.Header(w.rings(w.carrier("first")).Invite, "P-Asserted-Identity")
+			expect(w, "that "+asserted+" is the caller", strings.Contains(asserted, from.User), !hidden)
+		})
+	}
+}

@@ -39,13 +39,14 @@ func TestFinishingWaitsForEveryNodeAndThenShutsOldServersOut(t *testing.T) {
 	c := found(t, sixth, "--servers", "4")
 	c.run(current, finish, 1, "upgrade every node")
 	c.run(sixth, restore, 2, "but this build reads")
+	c.write("newer.yaml", "tenants: [{name: acme, domain: acme.test, max_calls: 0}]\n")
+	c.run(current, "apply newer.yaml --dir .", 2, "stayline upgrade finish") // An old node would store the default.
 	c.restart(current, "s1")
 	c.restart(current, "s2")
 	c.run(current, finish, 1, "upgrade")
 	c.restart(current, "s3")
 	c.run(current, finish, 1, "s4 runs a release")
 	c.run(current, restore, 1, "stayline upgrade finish")
-	c.write("newer.yaml", "tenants: [{name: acme, domain: acme.test, max_calls: 0}]\n")
 	c.run(current, "apply newer.yaml --dir .", 2, "stayline upgrade finish")
 
 	nettest.Must(t, c.nodes["s4"].Process.Signal(syscall.SIGSTOP))

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"filippo.io/age"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 type File struct {
 	Path       string
 	passphrase string
+	// undecoded is the passphrase with its file's byte-order mark, with which earlier releases encrypted.
+	undecoded string
 }
 
 // WithPassphraseFrom returns the file with the passphrase on the first line of another.
@@ -36,6 +40,11 @@ func (f File) WithPassphraseFrom(path string) (File, error) {
 	if strings.HasPrefix(line, encryptedMark) || strings.HasPrefix(line, gzipMark) {
 		return f, FileError{fmt.Errorf("%s is a backup, and no passphrase", path)}
 	}
+	f.undecoded = strings.TrimSpace(line)
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return f, FileError{fmt.Errorf("%s: %w", path, err)}
+	}
+	line, _, _ = strings.Cut(string(text), "\n")
 	if f.passphrase = strings.TrimSpace(line); len(f.passphrase) < minPassphrase {
 		return f, FileError{fmt.Errorf("the passphrase in %s must have at least %d characters", path, minPassphrase)}
 	}
@@ -74,7 +83,11 @@ func (f File) decrypting(file io.Reader) (io.Reader, error) {
 	if err != nil {
 		return nil, FileError{fmt.Errorf("%s is encrypted; give --passphrase-file", f.Path)}
 	}
-	contents, err := age.Decrypt(stored, identity)
+	identities := []age.Identity{identity}
+	if earlier, err := age.NewScryptIdentity(f.undecoded); err == nil && f.undecoded != f.passphrase {
+		identities = append(identities, earlier)
+	}
+	contents, err := age.Decrypt(stored, identities...)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, FileError{fmt.Errorf("%s has another passphrase", f.Path)}
 	} else if err != nil {

@@ -110,7 +110,7 @@ func TestADisabledTrunkTakesOnlyAnEmergencyCallThatNoOtherDoes(t *testing.T) {
 func TestARedirectionIsFollowedOnlyToProvisionedTrunks(t *testing.T) {
 	for contacts, follows := range map[string]bool{
 		"<sip:+2521234567@elsewhere.test>, <sip:1@second.test>;q=0.1, <sip:+2521234567@THIRD.test:5060>;q=0.5": true,
-		"<sip:1@third>": true,
+		"<sip:1@third>": true, "<sip:1@third.test;maddr=192.0.2.99>": true,
 		"<sip:1@first.test>, <sip:1@third.test:5070>, <sip:1@pbx.test>, <sip:1@theirs.test>": false,
 	} {
 		scripted(t, func(w *world) {

@@ -6,6 +6,6 @@
 
 **Cause.** An unnamed source could follow a named one only with the same SSRC.
 
-**Fix.** If the named source has been silent since the phone resumed, a steady stream from the signalling's /16 takes the latch after the usual 400 ms. The named source wins it back with one packet.
+**Fix.** If the named source has been silent since the phone resumed, a steady stream that begins within 3 s in the signalling's /22 takes the latch after the usual 400 ms. The named source wins it back with one packet.
 
-**Test.** `TestAPhoneIsFollowedIntoItsPoolOnlyAfterAHold`. The script is `test/repro/field-pooled-phone-silent-after-hold`.
+**Test.** `TestAPhoneIsFollowedIntoItsPoolOnlyJustAfterAHold`. The script is `test/repro/field-pooled-phone-silent-after-hold`.

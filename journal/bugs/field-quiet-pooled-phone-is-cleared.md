@@ -6,6 +6,6 @@
 
 **Cause.** An unnamed source first waited 400 ms, and only then began the five packets that it needed.
 
-**Fix.** From the signalling's /16, two packets in sequence that span the 400 ms are enough.
+**Fix.** From the signalling's /22, two packets in sequence that span the 400 ms are enough.
 
 **Test.** `TestAPooledPhoneIsFoundByItsComfortNoise`. The script is `test/repro/field-quiet-pooled-phone-is-cleared`.

@@ -8,10 +8,13 @@
 
 **Fix.** Three rules:
 
-- An end whose description says that it sends nothing, and a caller before the answer, have no source but their named addresses. SRTP and emergency calls are exempt. A pooled caller therefore hears no early media.
-- Where the SDP's address reaches the end, an unnamed source is sent nothing unless it has the SDP's port or lies in the signalling's /16. It is still heard, as a gateway's second interface must be.
-- Of two unnamed sources, the one nearer to the signalling's address wins. Whatever lies nearer than an address of the pool is in the pool too.
+- An end whose description says that it sends nothing, and a caller before the answer, have no source but their named addresses. SRTP and emergency calls are exempt.
+- A carrier's unnamed source is sent nothing unless it has the SDP's port or lies in the signalling's /22. It is still heard, as a gateway's second interface must be.
+- A stream from the signalling's /22 that begins in the call's first 3 s displaces a source outside it.
 
-The script's stranger shares 21 bits with the signalling and its pool 22, so it passes by the third rule, and hears the 2 s before the phone speaks. That is [what is left](stranger-who-knows-the-port.md).
+The first form of the last two rules was wider, and [a tester broke it](field-nearer-stranger-takes-talking-phones-audio.md).
+The script's stranger shares 21 bits with the signalling and its pool 22, so it passes by the third rule with nothing to spare, and hears the 2 s before the phone speaks. That is [what is left](stranger-who-knows-the-port.md).
 
-**Test.** `TestAnEndThatSendsNothingHasNoSourceButItsOwn`, `TestAStrangerIsSentNothingWhereTheSDPReachesTheEnd` and `TestAPooledPhoneThatStartsLateTakesItsAudioFromAStranger`. The script is `test/repro/field-stranger-hears-end-that-sends-nothing`.
+**Cost.** A pooled caller has no early media either way, and a pooled phone that answers `recvonly` hears nothing and is cleared, though it sends keep-alives. Both worked before. Their packets look like a stranger's, and this is the safe side.
+
+**Test.** `TestAnEndThatSendsNothingHasNoSourceButItsOwn`, `TestAStrangerIsSentNothingOfACarriersCall` and `TestAPooledPhoneThatStartsLateTakesItsAudioFromAStranger`. The script is `test/repro/field-stranger-hears-end-that-sends-nothing`.

@@ -11,10 +11,12 @@ import (
 	"stayline/internal/sip"
 )
 
-// TrunksAt returns the carriers' trunks that a redirection's URI names by their host, domain or name, and that may and can dial
+// TrunksAt returns the carriers' trunks that a redirection's URI names by their host, domain or name, those of its maddr first, and that may and can dial
 // the target. Another tenant's account is never among them.
 func TrunksAt(dir directory.Directory, uri sipgo.Uri, to Target) (names []string) {
-	uri.Host = uri.UriParams.GetOr("maddr", uri.Host) // RFC 3261 §19.1.1.
+	if maddr, given := uri.UriParams.Get("maddr"); given { // RFC 3261 §19.1.1.
+		names = TrunksAt(dir, sipgo.Uri{Host: maddr, Port: uri.Port}, to)
+	}
 	for _, trunk := range dir.Trunks() {
 		usual := "5060"
 		if sip.ParseTransport(trunk.Transport).Secure() {

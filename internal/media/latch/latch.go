@@ -235,8 +235,8 @@ func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 		return true
 	case !named && !c.stream.steady():
 		return false
-	case !named && l.source.IsValid() && l.nearness(c.from) > l.nearness(l.source) && better >= 0:
-		return true // Whatever lies nearer than an address of the end's pool is in that pool too.
+	case !named && l.source.IsValid() && !l.inPool(l.source) && better >= 0 && l.startedInPool(c.from, l.vetting.connected):
+		return true
 	case !l.source.IsValid():
 		return c.stream.steady() || !l.vetting.wary || c.from == l.remote
 	case better > 0 && (l.carrier || l.source == l.outgoing):
@@ -246,7 +246,7 @@ func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 	case l.vetting.doubts(now):
 		return better >= 0
 	case c.from == l.displaced:
-		return named || l.nearness(c.from) >= l.nearness(l.source)
+		return named || l.inPool(c.from) || !l.inPool(l.source)
 	case l.carrier:
 		leftOver := c.rival && better < 0 && (c.from == l.ousted || l.heard-l.began >= settleTime)
 		return silent && !leftOver

@@ -15,8 +15,12 @@ import (
 // patience is how long a stream that has nothing in common with the SDP waits, so that an ordinary end speaks first.
 const patience = 400 * time.Millisecond
 
-// poolBits is how many leading bits the addresses of one NAT's pool have in common at least.
-const poolBits = 16
+const (
+	// poolBits is how many leading bits an address must share with the signalling's to count as of the same NAT's pool.
+	poolBits = 22
+	// startTime is how soon after the call connects or resumes a stream must begin, to displace another as the end's own.
+	startTime = 3 * time.Second
+)
 
 // Considers reports whether the address could be the end's.
 func (l *Latch) Considers(from netip.AddrPort) bool {
@@ -35,45 +39,39 @@ func (l *Latch) hasSDPsPort(from netip.AddrPort) bool {
 
 // mayClaim reports whether a packet from an unnamed source, which has no key to show, is weighed at all.
 func (l *Latch) mayClaim(from netip.AddrPort, p packet.RTP, now time.Duration) bool {
-	switch {
-	case l.source.IsValid() && !l.unnamed():
-		if l.stream.continuedBy(p) {
-			return now-l.heard >= yieldTime
-		}
-		if !l.mayHaveRestartedAt(from) {
-			return false
-		}
-	case l.translated == media.FromAnyPort, l.hasSDPsPort(from), l.stream.continuedBy(p):
-		return true
+	named := l.source.IsValid() && !l.unnamed()
+	if l.stream.continuedBy(p) {
+		return !named || now-l.heard >= yieldTime
 	}
-	return now-l.vetting.waiting.note(from, p, false, now).began >= patience
+	waited := now - l.vetting.waiting.note(from, p, false, now).began
+	return (!named || l.mayHaveRestartedAt(from)) && (l.translated == media.FromAnyPort || l.hasSDPsPort(from) || waited >= patience)
 }
 
-// nearness is how many leading bits an IPv4 address shares with the signalling's, or 0 if they cannot be of one pool.
-func (l *Latch) nearness(from netip.AddrPort) int {
-	for bits := 32; bits >= poolBits && l.signal.Is4(); bits-- {
-		if netip.PrefixFrom(l.signal, bits).Contains(from.Addr()) {
-			return bits
-		}
-	}
-	return 0
+func (l *Latch) inPool(from netip.AddrPort) bool {
+	return l.signal.Is4() && netip.PrefixFrom(l.signal, poolBits).Contains(from.Addr())
 }
 
-// mayHaveRestartedAt reports whether a phone has been silent at its named source since it resumed, and the address may be its pool's.
+// startedInPool reports whether a phone's pool has begun a stream just after the given time. A stranger has to hit that moment.
+func (l *Latch) startedInPool(from netip.AddrPort, since time.Duration) bool {
+	return !l.carrier && l.inPool(from) && slices.ContainsFunc(l.vetting.waiting[:], func(c challenger) bool {
+		return c.from == from && c.began > since-earlyBy && c.began < since+startTime
+	})
+}
+
+// mayHaveRestartedAt reports whether a phone has been silent at its named source since it resumed, and the stream may be its new one.
 func (l *Latch) mayHaveRestartedAt(from netip.AddrPort) bool {
-	return !l.carrier && !l.final && l.heard < l.changed && l.nearness(from) > 0
+	return !l.final && l.heard < l.changed && l.startedInPool(from, l.changed)
 }
 
 // isQuietEnd reports whether a source of the end's pool has waited out its patience with a stream too slow to be steady.
 func (l *Latch) isQuietEnd(from netip.AddrPort, now time.Duration) bool {
-	return l.nearness(from) > 0 && slices.ContainsFunc(l.vetting.waiting[:], func(c challenger) bool {
+	return l.inPool(from) && slices.ContainsFunc(l.vetting.waiting[:], func(c challenger) bool {
 		return c.from == from && c.stream.run > 1 && !c.stream.steady() && now-c.began >= patience
 	})
 }
 
-// lacksEvidence reports whether nothing speaks for an unnamed source, and the end can be reached without it. It is then heard,
+// lacksEvidence reports whether nothing speaks for a carrier's unnamed source, and its SDP reaches it. That source is then heard,
 // as a gateway's second interface must be, but is sent nothing.
 func (l *Latch) lacksEvidence() bool {
-	reachable := l.ifPlausible(l.remote).IsValid() && (l.carrier || l.remote.Addr() == l.signal)
-	return reachable && l.translated == media.FromSamePort && l.unnamed() && l.nearness(l.source) == 0 && !l.hasSDPsPort(l.source)
+	return l.carrier && l.translated == media.FromSamePort && l.unnamed() && !l.inPool(l.source) && !l.hasSDPsPort(l.source) && l.ifPlausible(l.remote).IsValid()
 }

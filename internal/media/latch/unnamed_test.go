@@ -92,7 +92,7 @@ func TestAStreamIsFollowedToTheOtherUplinkOnlyOnceItHasStopped(t *testing.T) {
 func TestASilentEndGoesOnHearingBesideAnUnnamedSource(t *testing.T) {
 	spec := media.Spec{SignalIP: natSpec.SignalIP, Remote: at("203.0.113.5:4000")}
 	b := usually(t, spec)
-	if b.takes(&sender{from: at("198.51.100.9:4000"), ssrc: 2}); b.SecondTarget(packet.IsRTP) != spec.Remote {
+	if b.waits(&sender{from: at("198.51.100.9:5000"), ssrc: 2}); b.SecondTarget(packet.IsRTP) != spec.Remote {
 		t.Error("it gets no copy")
 	}
 }
@@ -117,18 +117,22 @@ func TestAFaxComesFromAnUnnamedSourceOnlyIfItsAudioDid(t *testing.T) {
 	}
 }
 
-func TestAStrangerIsSentNothingWhereTheSDPReachesTheEnd(t *testing.T) {
-	for _, spec := range []media.Spec{{SignalIP: natSpec.SignalIP, Remote: at("203.0.113.5:4000")}, carrierSpec} {
-		b, stranger := usually(t, spec), &sender{from: at("192.0.2.9:5555"), ssrc: 2}
-		for range 100 {
-			b.now += 20 * time.Millisecond
-			b.AdmitRTP(stranger.from, stranger.next(), false, b.now)
-		}
-		spec.Translated = media.FromSamePort
-		for _, holder := range []*bench{b.heir(spec, 0), b} {
-			if source, _ := holder.Source(); source != stranger.from || holder.Target(packet.IsRTP) != spec.Remote || holder.SecondTarget(packet.IsRTP).IsValid() {
-				t.Errorf("with the source %s, audio goes to %s and %s", source, holder.Target(packet.IsRTP), holder.SecondTarget(packet.IsRTP))
-			}
+// streams has a source send, whatever becomes of that.
+func (b *bench) streams(s *sender, d time.Duration) {
+	for range d / (20 * time.Millisecond) {
+		b.now += 20 * time.Millisecond
+		b.AdmitRTP(s.from, s.next(), false, b.now)
+	}
+}
+
+func TestAStrangerIsSentNothingOfACarriersCall(t *testing.T) {
+	spec := carrierSpec
+	spec.Translated = media.FromSamePort
+	b, stranger := usually(t, spec), &sender{from: at("192.0.2.9:5555"), ssrc: 2}
+	b.streams(stranger, 2*time.Second)
+	for _, holder := range []*bench{b.heir(spec, 0), b} {
+		if source, _ := holder.Source(); source != stranger.from || holder.Target(packet.IsRTP) != spec.Remote || holder.SecondTarget(packet.IsRTP).IsValid() {
+			t.Errorf("with the source %s, audio goes to %s and %s", source, holder.Target(packet.IsRTP), holder.SecondTarget(packet.IsRTP))
 		}
 	}
 }
@@ -136,24 +140,43 @@ func TestAStrangerIsSentNothingWhereTheSDPReachesTheEnd(t *testing.T) {
 func TestAPooledPhoneThatStartsLateTakesItsAudioFromAStranger(t *testing.T) {
 	for _, from := range []string{"198.51.100.9:5000", "203.0.7.7:5000"} {
 		b, stranger, phone := usually(t, natSpec), &sender{from: at(from), ssrc: 2}, &sender{from: at("203.0.113.6:5000"), ssrc: 1}
-		for range 200 {
-			b.now += 20 * time.Millisecond
-			b.AdmitRTP(stranger.from, stranger.next(), false, b.now)
-		}
+		b.streams(stranger, 2*time.Second)
 		b.waits(phone)
 		b.hears(stranger, 500, false)
 		b.hears(phone, 1, true)
 	}
 }
 
-func TestAPhoneIsFollowedIntoItsPoolOnlyAfterAHold(t *testing.T) {
+func TestANearerStrangerDoesNotTakeATalkingPhonesAudio(t *testing.T) {
+	for _, c := range []struct {
+		phone, stranger string
+		after           time.Duration
+	}{
+		{"203.0.114.1:5000", "203.0.113.4:5000", time.Second},
+		{"198.51.100.9:5000", "203.0.200.1:5000", time.Second},
+		{"198.51.100.9:5000", "203.0.113.4:5000", startTime},
+	} {
+		b, phone := usually(t, natSpec), &sender{from: at(c.phone), ssrc: 1}
+		b.streams(phone, c.after)
+		b.hears(&sender{from: at(c.stranger), ssrc: 2}, 500, false)
+		b.hears(phone, 1, true)
+	}
+}
+
+func TestAPhoneIsFollowedIntoItsPoolOnlyJustAfterAHold(t *testing.T) {
 	b, phone := usually(t, natSpec), &sender{from: at("203.0.113.5:30001"), ssrc: 1}
 	b.hears(phone, 100, true)
-	b.hears(&sender{from: at("203.0.113.7:5000"), ssrc: 4}, 100, false)
-	b.Loosen(b.now + time.Millisecond)
-	b.hears(&sender{from: at("198.51.100.9:5000"), ssrc: 2}, 100, false)
+	early := &sender{from: at("203.0.113.7:5000"), ssrc: 4}
+	b.hears(early, 100, false)
+	b.Loosen(b.now)
+	b.hears(early, 40, false)
+	b.hears(&sender{from: at("203.0.200.9:5000"), ssrc: 2}, 40, false)
+	late := *b
 	b.waits(&sender{from: at("203.0.113.6:5000"), ssrc: 3})
 	b.hears(phone, 1, true)
+
+	late.now += startTime
+	late.hears(&sender{from: at("203.0.113.6:5000"), ssrc: 3}, 100, false)
 }
 
 func TestAPooledPhoneIsFoundByItsComfortNoise(t *testing.T) {

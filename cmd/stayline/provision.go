@@ -110,7 +110,7 @@ func checkLevel(ctx context.Context, client *api.Client, change directory.Change
 		return nil
 	}
 	status, err := client.Status(ctx)
-	if err != nil {
+	if err != nil || status.Level < level.Oldest { // A node that has yet to read the store knows no level.
 		return err
 	}
 	return badInput(change.Fits(status.Level))

@@ -11,6 +11,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/setup"
 )
@@ -53,6 +54,9 @@ func secretStep(parent *cobra.Command, use, short string, step func(*cobra.Comma
 		status, err := client.Status(cmd.Context())
 		if err != nil {
 			return err
+		}
+		if status.Level == level.Base { // It then lists only the members in its own file.
+			return fmt.Errorf("%s has not read the store since it started, so it does not know every node; nothing was changed", node.Name)
 		}
 		if err := checkUnderstood(status.Nodes, before, secret); err != nil {
 			return err

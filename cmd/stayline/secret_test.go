@@ -83,3 +83,18 @@ func TestAStepWithAnotherNewSecretIsRefusedOrMended(t *testing.T) {
 	}
 	nettest.Must(t, checkUnderstood(running(right, right), right, using))
 }
+
+func TestNoStepOfTheSecretIsTakenOnANodeThatHasNotReadTheStore(t *testing.T) {
+	o := newOperator(t)
+	defer o.up("--lease 1s --net " + nettest.Loopback16(t).String())()
+	for _, node := range o.state().Nodes {
+		_ = syscall.Kill(node.PID, syscall.SIGKILL)
+	}
+	o.await("s1 restarts", func() bool { return o.command("cluster restart --dir c s1").Run() == nil })
+	o.await("the step is refused", func() bool {
+		accept := o.command("secret accept --config c/s1/node.yaml")
+		accept.Stdin = strings.NewReader(o.run("secret new", 0, ""))
+		said, _ := accept.CombinedOutput()
+		return strings.Contains(string(said), "has not read the store")
+	})
+}

@@ -24,7 +24,7 @@ func init() {
 			}
 			issued, err := client.Issue(cmd.Context(), grant)
 			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), issued.Token)
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), issued.Token)
 			}
 			return err
 		})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
@@ -91,7 +92,7 @@ func read(path string) (*Source, error) {
 func (s *Source) decode(target any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(s.text))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
+	if err := decoder.Decode(target); errors.Is(err, io.EOF) || err == nil && reflect.ValueOf(target).Elem().IsZero() && s.root().Tag == "!!null" {
 		return &Error{File: s.path, Message: "the file is empty"}
 	} else if err != nil {
 		return s.explain(err, target)

@@ -22,9 +22,9 @@ The server keeps what has waited for 1 s until the draft is gone. The member lay
 A file's name has its checksum, so the members' disks, S3 and backups follow by the means that they had. The wait of 10 minutes stays, but only to spare users a short message and a second mail.
 
 - A recording's file marks each sample that never came, so it needs nothing else. Its gaps are worked out again.
-- A message begins at its first chunk, and has plain silence in its holes. So from level 5 its file notes where it ends. For an older message the missing chunks are appended, which loses nothing but can misplace them.
+- A message begins at its first chunk, and has plain silence in its holes. So from level 5 its file notes where it ends. For an older message the missing chunks go into the first silence that is long enough, or else to the end, which loses nothing but can misplace them.
 - A message without sound used to leave no trace. It now leaves a note, unless an end mark proves that there was no more.
-- A listener may hold a message for a minute, and then write its old file back or forget only that one. So moves and deletions now require the file that they have read. An older build does not, so messages are merged only from level 5.
+- A listener may hold a message for a minute, and then write its old file back or forget only that one. So moves and deletions now require the file that they have read. An older build does not, so below level 5 a merged message gets a key that is a millisecond later.
 - "The ledger knows nothing of it" means deleted only if the ledger has not gone back. Otherwise the server sets the sound aside, as members do.
 
 ## What was measured
@@ -42,4 +42,4 @@ A call whose chunks are stored within 1 s costs nothing more. One with waiting s
 
 ## What we guessed wrongly
 
-The first version asked only members for a receipt. While they still ran the last release, an upgraded server could not be drained. A tester [found that](bugs/operator-drain-waits-for-old-members-merge.md).
+The first version asked only members for a receipt. While they still ran the last release, an upgraded server could not be drained. It also merged no message below level 5, so that a roll-back would have deleted the sound. A tester [found both](bugs/operator-drain-waits-for-old-members-merge.md).

@@ -50,8 +50,7 @@ func (n *node) mailboxes() voicemail.Mailboxes {
 }
 
 func (n *node) merger() late.Merger {
-	current := func() directory.Directory { return n.provisioning.Current() }
-	return late.Merger{Mailboxes: n.mailboxes(), Directory: current, Level: n.store.Level, Now: clock.Now}
+	return late.Merger{Mailboxes: n.mailboxes(), Level: n.store.Level, Now: clock.Now}
 }
 
 func (n *node) leads() bool { return n.leader(context.Background()) == n.cfg.Name }

@@ -66,8 +66,8 @@ func filledIn(before, after []byte, startMS int64) (filled []Gap) {
 }
 
 // Txn stores the merged recording, once its file is durable. It fails if the recording has changed since it was read as a
-// note. With notify, the tenant's webhook is told again.
-func (m *Merger) Txn(read notes.Note, now time.Time, notify bool) notes.Txn {
+// note. The tenant's webhook, if it has one, is told again.
+func (m *Merger) Txn(read notes.Note, now time.Time) notes.Txn {
 	r, note := m.merged, m.merged.note()
 	txn := notes.Txn{If: []notes.Condition{{Key: read.Key, Value: read.Value}}, Put: []notes.Note{note}}
 	if m.File.ID.Part > 0 {
@@ -83,8 +83,6 @@ func (m *Merger) Txn(read notes.Note, now time.Time, notify bool) notes.Txn {
 			forget(&txn, r.Tenant, *m.replaced)
 		}
 	}
-	if notify {
-		txn.Put = append(txn.Put, Hooks.Note(outbox.Item{About: r.Key(), Due: now}))
-	}
+	txn.Put = append(txn.Put, Hooks.Note(outbox.Item{About: r.Key(), Due: now}))
 	return txn
 }

@@ -55,11 +55,15 @@ func EndOf(chunks []Chunk) (until int64) {
 }
 
 // Merge returns a message's sound with its late chunks, and the offset at which that ends. They go where it has nothing.
-// If its own end is not known, those that it lacks follow it.
+// If its own end is not known, those that it lacks go into its first silence that is long enough, or else after it.
 func Merge(audio []byte, end int64, late []Chunk) (merged []byte, mergedEnd int64) {
 	if len(audio) > 0 && end == 0 {
 		late = slices.DeleteFunc(InOrder(late), func(c Chunk) bool { return bytes.Contains(audio, c.Audio) })
-		merged = slices.Concat(audio, Join(late))
+		lacking := Join(late)
+		if at := bytes.Index(audio, bytes.Repeat([]byte{media.Quiet}, len(lacking))); at >= 0 {
+			return slices.Concat(audio[:at], lacking, audio[at+len(lacking):]), 0
+		}
+		merged = slices.Concat(audio, lacking)
 		return merged[:min(len(merged), int(MaxSamples))], 0
 	}
 	all := append(InOrder(late), Chunk{Offset: end - int64(len(audio)), Audio: bytes.Repeat([]byte{media.Quiet}, len(audio))})

@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/trouble"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/media"
 	"stayline/internal/recording"
@@ -83,6 +86,23 @@ func TestLateSoundIsMergedIntoAMessageWhichIsThenNewAgain(t *testing.T) {
 	nettest.Must(t, s.Delete(t.Context(), partial))
 	s.bring(first)
 	s.awaitDisks(0, 0)
+}
+
+func TestLateSoundIsMergedIntoAMessageBeforeAnUpgradeIsFinished(t *testing.T) {
+	log := ledgertest.Unopened()
+	must(ledger.Do(t.Context(), log, &ledger.Open{}))
+	must(ledger.Do(t.Context(), log, &ledger.Raise{To: level.Four}))
+	s := siteAround(t, log, nil)
+	c := s.call("acme")
+	c.said = bytes.Repeat([]byte{0x55}, media.SampleRate)
+	nettest.Must(t, s.client.Put(t.Context(), media.Chunk{File: c.draft.ID.String(), Epoch: 1, Audio: c.said}))
+	middle := c.withhold(2)
+	c.speak().markEnd().hangUp()
+	partial := c.listed()
+	s.bring(middle)
+	if whole := c.heard(); whole.Key() == partial.Key() || whole.File.End != 0 || len(s.notes(mailbox.TenantsMessages(whole.Box.Tenant))) != 1 {
+		t.Errorf("%+v has taken the place of %+v", whole, partial)
+	}
 }
 
 func TestAMessageWhoseSoundAllComesLateIsMadeAfterAll(t *testing.T) {

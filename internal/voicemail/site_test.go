@@ -32,6 +32,7 @@ import (
 	"stayline/internal/sounds/client"
 	"stayline/internal/sounds/keeper"
 	"stayline/internal/store/probe"
+	"stayline/internal/store/replica"
 	"stayline/internal/store/storetest"
 	"stayline/internal/voicemail"
 	"stayline/internal/voicemail/delivery"
@@ -118,7 +119,10 @@ func (s *site) provision(file directory.File, messageDays int) {
 func (s *site) now() time.Time { return time.Now().Add(time.Duration(s.ahead.Load())) }
 
 func (s *site) merger() late.Merger {
-	return late.Merger{Mailboxes: s.Mailboxes, Directory: func() directory.Directory { return s.dir.Load() }, Level: func() level.Level { return level.Highest }, Now: s.now}
+	return late.Merger{Mailboxes: s.Mailboxes, Now: s.now, Level: func() (reached level.Level) {
+		s.log.Inspect(func(replica.Index) { reached = s.log.State.Level() })
+		return reached
+	}}
 }
 
 func (s *site) start(i int) {

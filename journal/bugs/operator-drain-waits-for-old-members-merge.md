@@ -8,8 +8,6 @@
 
 **Cause.** The server waited for a [receipt](../late-sound.md), which the last release's members cannot give.
 
-**Fix.** The server then does the member's part itself.
+**Fix.** The server then does the member's part itself. Messages, which had waited for `upgrade finish`, are merged at any level.
 
-**Test.** `TestAServerGetsItsReceiptAmongMembersOfTheLastRelease`.
-
-**What remains.** A message that really lacks sound gets it only after `upgrade finish`. Its server keeps that sound and shows the trouble until then, and a drain of it waits.
+**Test.** `TestAServerGetsItsReceiptAmongMembersOfTheLastRelease` and `TestLateSoundIsMergedIntoAMessageBeforeAnUpgradeIsFinished`.

@@ -107,7 +107,7 @@ func (m *members) Merge(ctx context.Context, id sounds.ID, chunks []sounds.Chunk
 	defer m.mu.Unlock()
 	file := m.made[id]
 	if merged := file.Merge(level.Highest, id, &file.File, file.audio, chunks); merged != nil {
-		file.Recording, _ = recording.Read(merged.Txn(notes.Note{}, time.Now(), false).Put[0])
+		file.Recording, _ = recording.Read(merged.Txn(notes.Note{}, time.Now()).Put[0])
 		file.audio = merged.Audio
 	}
 	return nil

@@ -175,12 +175,12 @@ func (d *deliverer) close(ctx context.Context, draft mailbox.Draft) error {
 	if err != nil {
 		return err
 	}
-	txn := draft.Close(file)
 	if d.level() >= level.Five {
 		file.End = end
-		if txn = draft.Close(file); file.Length() < mailbox.Shortest && !whole {
-			txn = draft.Shelve()
-		}
+	}
+	txn := draft.Close(file)
+	if file.Length() < mailbox.Shortest && !whole {
+		txn = draft.Shelve()
 	}
 	done, err := d.commit(ctx, txn)
 	if done && file.Length() >= mailbox.Shortest {

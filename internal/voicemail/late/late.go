@@ -17,7 +17,6 @@ import (
 	"stayline/internal/base/level"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/notes"
-	"stayline/internal/provision/directory"
 	"stayline/internal/recording"
 	"stayline/internal/sounds"
 	"stayline/internal/sounds/client"
@@ -73,7 +72,6 @@ func isUpload(note notes.Note) bool {
 // Merger is a member's part.
 type Merger struct {
 	Mailboxes voicemail.Mailboxes
-	Directory func() directory.Directory
 	Level     func() level.Level
 	Now       func() time.Time
 }
@@ -129,8 +127,7 @@ func (m Merger) intoRecording(ctx context.Context, note notes.Note, file *sounds
 	if merged == nil {
 		return nil
 	}
-	tenant, known := m.Directory().Tenant(r.Tenant.Name)
-	return m.store(ctx, merged.File, merged.Audio, merged.Txn(note, m.Now(), tenant.RecordingWebhook != "" || !known))
+	return m.store(ctx, merged.File, merged.Audio, merged.Txn(note, m.Now()))
 }
 
 func (m Merger) intoMessage(ctx context.Context, message mailbox.Message, chunks []sounds.Chunk) error {
@@ -142,13 +139,9 @@ func (m Merger) intoMessage(ctx context.Context, message mailbox.Message, chunks
 	if bytes.Equal(audio, stored) {
 		return nil
 	}
-	// An older build that has read the message could write its old file back.
-	if err := m.Level().Require(level.Five, "adding late sound to a message"); err != nil {
-		return err
-	}
 	file := sounds.NewFile(message.File.ID, audio)
 	file.End = end
-	return m.store(ctx, file, audio, message.Replace(file, m.Now()))
+	return m.store(ctx, file, audio, message.Replace(file, m.Now(), m.Level()))
 }
 
 // revive makes the message of which the members had too little sound. If that is still so, it is none.
@@ -159,8 +152,10 @@ func (m Merger) revive(ctx context.Context, empty notes.Note, chunks []sounds.Ch
 	}
 	audio := sounds.Join(chunks)
 	file := sounds.NewFile(draft.ID, audio)
-	if file.End = sounds.EndOf(chunks); file.Length() < mailbox.Shortest {
+	if file.Length() < mailbox.Shortest {
 		return nil
+	} else if m.Level() >= level.Five {
+		file.End = sounds.EndOf(chunks)
 	}
 	return m.store(ctx, file, audio, draft.Revive(file, m.Now()))
 }

@@ -63,7 +63,7 @@ func (d Draft) deliver(file sounds.File, mailDue time.Time) notes.Txn {
 }
 
 // EmptyPrefix and an ID make the key of the Draft of a message that has ended with too little sound, while more may wait on a
-// server. It needs level 5.
+// server. An older build never reads such a key, so it needs no level.
 const EmptyPrefix = "sound/empty/"
 
 // EmptyKey returns one.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/ledger/notes"
 	"stayline/internal/ledger/outbox"
 	"stayline/internal/sounds"
@@ -34,7 +35,7 @@ func TenantsMessages(tenant notes.Tenant) string { return tenant.Key(messagesPar
 // Messages is the prefix of the keys of a mailbox's messages, which sort from the oldest.
 func (b Box) Messages() string { return TenantsMessages(b.Tenant) + b.name() + "/" }
 
-// Key stays the same for the message's life.
+// Key stays the same for the message's life, from level 5 on.
 func (m Message) Key() string {
 	return fmt.Sprintf("%s%013d-%s", m.Box.Messages(), millis(m.At), m.File.ID)
 }
@@ -98,8 +99,11 @@ func (m Message) Move(to Folder) notes.Txn {
 
 // Replace gives the message a file with more sound, in place of that file's draft. Nobody has heard all of that, so it is new
 // again, and its e-mail is sent again. It fails as Delete does.
-func (m Message) Replace(file sounds.File, now time.Time) notes.Txn {
+func (m Message) Replace(file sounds.File, now time.Time, reached level.Level) notes.Txn {
 	txn := m.Delete()
+	if reached < level.Five { // An older build that has read the message would write its old file back, but not under a new key.
+		m.At = m.At.Add(time.Millisecond)
+	}
 	m.File, m.Folder = file, New
 	txn.Put = append(txn.Put, m.note(), m.mail(now))
 	sounds.Keep(&txn, file, m.Key())

@@ -70,13 +70,31 @@ func (p *presentation) extras(l, caller *leg.Leg) (fields txn.Fields) {
 	for _, name := range own {
 		fields = fields.With(name, p.trunk.Headers[name])
 	}
+	if len(caller.Place.Passed) == 0 {
+		return fields
+	}
+	secrets := p.secrets()
 	for _, h := range caller.Place.Passed {
 		wanted := listsHeader(p.trunk.PassHeaders, h.Name) || l.Trunk == "" && caller.Trunk != ""
-		if wanted && !p.target.Emergency && !listsHeader(own, h.Name) {
+		if wanted && !p.target.Emergency && !listsHeader(own, h.Name) && !secrets.ShownBy(h.Value) {
 			fields = fields.With(h.Name, h.Value)
 		}
 	}
 	return fields
+}
+
+// secrets returns the numbers that the directory hides from this callee: the caller's, and those of phones that forward the call.
+func (p *presentation) secrets() (secrets privacy.Secrets) {
+	if id := routing.Present(p.dir, p.caller, p.target); id.Withheld {
+		secrets.HideNumber(id.Number)
+	}
+	for _, b := range p.path[1:] {
+		if phone, _ := p.dir.Phone(b.Target.Tenant, b.Target.Name); phone.Withhold && (p.carrier || b.Target.Tenant != p.target.Tenant) {
+			secrets.HideNumber(b.Target.Number)
+			secrets.HideNumber(routing.PublicNumber(p.dir, b.Target.Tenant, b.Target.Name, p.target))
+		}
+	}
+	return secrets
 }
 
 // followRedirection puts next the provisioned trunks that a carrier's 3xx names, the highest q first, and reports whether

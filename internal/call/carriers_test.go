@@ -219,17 +219,19 @@ func TestARedirectionKeepsItsMaddrAndTheCallersHeaders(t *testing.T) {
 func TestNoPassedHeaderShowsAHiddenParty(t *testing.T) {
 	const asserted = "P-Asserted-Identity: \"Ann Other\" <sip:+12025550177@first.test>\r\n"
 	for sent, passes := range map[string]bool{
-		"Remote-Party-ID: \"Ann Other\" <sip:+12025550177@first.test>;privacy=full":          false,
-		"Remote-Party-ID: <sip:+12025550177@first.test>;party=redirecting;privacy=full":      false,
-		"Remote-Party-ID: <sip:+12025550177@first.test>;privacy=off":                         true,
-		"History-Info: <sip:+12025550177@first.test?Privacy=history>;index=1":                false,
-		"History-Info: <sip:+12025550177@first.test>;index=1\r\nPrivacy: history":            false,
-		"P-Charge-Info: <tel:+12025550100>\r\nPrivacy: id":                                   false,
-		"X-Billing: (202) 555-0177\r\n" + asserted + "Privacy: id":                           false,
-		"X-Name: ANN OTHER\r\n" + asserted + "Privacy: id":                                   false,
-		"User-to-User: 3132303235353530313737;encoding=hex\r\n" + asserted + "Privacy: user": false,
-		"X-Billing: (202) 555-0177\r\n" + strings.TrimSpace(asserted):                        true,
-		"X-Case: 12345678\r\n" + asserted + "Privacy: id":                                    true,
+		"Remote-Party-ID: \"Ann Other\" <sip:+12025550177@first.test>;privacy=full":                         false,
+		"Remote-Party-ID: <sip:+12025550177@first.test>;party=redirecting;privacy=full":                     false,
+		"Remote-Party-ID: <sip:+12025550177@first.test>;privacy=off":                                        true,
+		"History-Info: <sip:+12025550177@first.test?Privacy=history>;index=1":                               false,
+		"History-Info: <sip:+12025550177@first.test>;index=1\r\nPrivacy: history":                           false,
+		"P-Charge-Info: <tel:+12025550100>\r\nPrivacy: id":                                                  false,
+		"X-Billing: (202) 555-0177\r\n" + asserted + "Privacy: id":                                          false,
+		"X-Name: ANN OTHER\r\n" + asserted + "Privacy: id":                                                  false,
+		"User-to-User: 3132303235353530313737;encoding=hex\r\n" + asserted + "Privacy: user":                false,
+		"X-Billing: (202) 555-0177\r\n" + strings.TrimSpace(asserted):                                       true,
+		"X-Caller: 2025550177\r\nP-Preferred-Identity: <sip:+12025550177@anonymous.invalid>\r\nPrivacy: id": false,
+		"User-to-User: 04416e6e204f74686572;encoding=hex\r\n" + asserted + "Privacy: id":                    false,
+		"X-Case: 12345678\r\n" + asserted + "Privacy: id":                                                   true,
 	} {
 		scripted(t, func(w *world) {
 			name, _, _ := strings.Cut(sent, ":")
@@ -255,6 +257,26 @@ func TestAForwardedCallerIsAssertedWhereFromHasTheAccount(t *testing.T) {
 			from.Dial(reception)
 			asserted := calltest.Header(w.rings(w.carrier("first")).Invite, "P-Asserted-Identity")
 			expect(w, "that "+asserted+" is the caller", strings.Contains(asserted, from.User), !hidden)
+		})
+	}
+}
+
+func TestNoPassedHeaderShowsTheNumberOfAPhoneThatWithholdsIt(t *testing.T) {
+	for _, forwards := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				f.Trunks[0].PassHeaders, f.Trunks[1].PassHeaders = []string{"X-Caller", "X-Case"}, []string{"X-Caller", "X-Case"}
+				desk := &f.Tenants[0].Phones[0]
+				desk.Withhold, desk.CallerID, desk.Forward = true, reception, &directory.Forward{Always: outside}
+			})
+			from, number := w.phone("100"), outside
+			if forwards {
+				from, number = w.carrier("second"), reception
+			}
+			from.Headers = "X-Case: 7\r\nX-Caller: " + reception + "\r\n"
+			from.Dial(number)
+			invite := w.rings(w.carrier("first")).Invite
+			expect(w, "the headers", calltest.Header(invite, "X-Case")+calltest.Header(invite, "X-Caller"), "7")
 		})
 	}
 }

@@ -6,6 +6,6 @@
 
 **Cause.** A stream's beat of three bytes never fills a buffer, so its write deadline never came, and the kernel retries for about 15 minutes.
 
-**Fix.** The API's connections end once their data has not been taken for a minute, as those of HTTP/2 already did. The successor got in after 61 s. A client on HTTP/1.1 that stops reading a download for a minute now fails too.
+**Fix.** A stream of events has the kernel end its connection once its data has not been taken for 30 s. The first fix set that on the listener, for a minute. A tester then showed that it also reset a living reader of `/v1/records.csv` that paused, after 800 of 60,000 rows (`test/repro/records-paused-reader-loses-export`).
 
-**Test.** `TestTheKernelGivesUpAClientThatTakesNothing`. The script is `test/repro/api-vanished-followers-lock-token-out`.
+**Test.** `TestOnlyAStreamOfEventsIsEndedByTheKernel`. The script is `test/repro/api-vanished-followers-lock-token-out`.

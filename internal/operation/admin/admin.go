@@ -7,9 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -135,7 +133,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer nodes.Close()
-	listener, err := listen(ctx, cfg.Node.Endpoint.For(ident.Admin))
+	listener, err := (&net.ListenConfig{Control: rawconn.FitSegments}).Listen(ctx, "tcp", cfg.Node.Endpoint.For(ident.Admin).String())
 	if err != nil {
 		return err
 	}
@@ -162,7 +160,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		ReadHeaderTimeout: 5 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: stalledReader},
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: time.Minute},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
@@ -170,22 +168,10 @@ func Serve(ctx context.Context, cfg Config) error {
 		<-ctx.Done()
 		_ = server.Close()
 	})
-	if err := server.ServeTLS(netutil.LimitListener(listener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(netutil.LimitListener(socketListener{listener}, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
-}
-
-// stalledReader is how long a client may take nothing that it is sent.
-const stalledReader = time.Minute
-
-// listen has the kernel end the streams of a client that has vanished. They send too little to fill a buffer, and would keep
-// their places among its token's requests.
-func listen(ctx context.Context, at netip.AddrPort) (net.Listener, error) {
-	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(rawconn.FitSegments(network, address, raw), rawconn.GiveUpAfter(raw, stalledReader))
-	}}
-	return config.Listen(ctx, "tcp", at.String())
 }
 
 func read(ctx context.Context, client store.Client, queries ...store.Query) ([]store.Page, error) {

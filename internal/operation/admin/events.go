@@ -85,6 +85,7 @@ func (s *eventsAPI) follow(ctx context.Context, in *eventsInput) (*huma.StreamRe
 // sendEvents ends the stream at any failure, and once a namesake has succeeded its tenant, since its reader then connects again.
 func sendEvents(ctx context.Context, w http.ResponseWriter, follower *feed.Follower, succeeded func() bool) {
 	w.Header().Set("Content-Type", "text/event-stream")
+	endWithReader(ctx)
 	control := http.NewResponseController(w)
 	for text := fmt.Appendf(nil, "retry: 500\nid: %s\n\n", follower.At); ctx.Err() == nil; {
 		_ = control.SetWriteDeadline(time.Now().Add(slowReader))

@@ -4,9 +4,8 @@ import (
 	"bufio"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
-	"net/netip"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/rawconn"
+	"stayline/internal/events/feed"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/records"
 )
@@ -39,18 +39,33 @@ func TestAnExportIsRefusedWhereItCouldNotShowThatItWasCut(t *testing.T) {
 	}
 }
 
-func TestTheKernelGivesUpAClientThatTakesNothing(t *testing.T) {
-	listener := must(listen(t.Context(), netip.MustParseAddrPort("127.0.0.1:0")))
-	defer listener.Close()
-	defer must(net.Dial("tcp", listener.Addr().String())).Close()
-	conn := must(listener.Accept())
-	defer conn.Close()
-	var limit int
-	err := rawconn.Control(must(conn.(*net.TCPConn).SyscallConn()), func(fd int) (err error) {
-		limit, err = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
-		return err
-	})
-	if err != nil || limit != 60_000 {
-		t.Errorf("it waits %d ms: %v", limit, err)
+func TestOnlyAStreamOfEventsIsEndedByTheKernel(t *testing.T) {
+	limits := make(chan int, 1)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/events" {
+			sendEvents(r.Context(), w, new(feed.Follower), func() bool { return true })
+		}
+		must(0, rawconn.Control(must(r.Context().Value(http.LocalAddrContextKey).(socketAddr).SyscallConn()), func(fd int) error {
+			limits <- must(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))
+			return nil
+		}))
+	}))
+	server.Listener = socketListener{server.Listener}
+	server.Start()
+	defer server.Close()
+	for i, path := range []string{"/download", "/events"} {
+		(&harness{T: t}).statusFrom(server.Client().Transport, must(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+path, nil)))
+		if limit := <-limits; limit != i*30_000 {
+			t.Errorf("%s is given up after %d ms", path, limit)
+		}
+	}
+}
+
+func TestAnOpenPageMayStillSendEmptyFilters(t *testing.T) {
+	h := newHarness(t)
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+h.nodes[0].admin()+"/v1/phones?tenant=&q=", nil))
+	request.Header = http.Header{"Authorization": {"Bearer " + string(h.token)}, "Sec-Fetch-Site": {"same-origin"}}
+	if status := h.statusFrom(&http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}, request); status != http.StatusOK {
+		t.Errorf("it gets %d", status)
 	}
 }

@@ -148,7 +148,7 @@ func checkQuery(call huma.Context) error {
 		case len(values) == 0 || values[0] != "" || parameter.Name == "cursor":
 		case parameter.Schema.Type == huma.TypeBoolean:
 			return fmt.Errorf("%s needs the value true or false", parameter.Name)
-		case api.LevelOf(request) >= level.Five: // An earlier `stayline` sends every filter.
+		case api.LevelOf(request) >= level.Five && call.Header("Sec-Fetch-Site") == "": // The web page and an earlier `stayline` send every filter.
 			return fmt.Errorf("%s is empty; give it a value, or leave it out", parameter.Name)
 		}
 	}

@@ -43,20 +43,30 @@ func SecretsOf(req *sipgo.Request, withheld bool) (s Secrets) {
 			if header == "Diversion" {
 				hides.Number, hides.Name = wish.History, wish.History
 			}
-			if marked := Hidden(item); given && !Anonymous(uri) {
-				user := folded(sip.User(uri))
-				s.keep(hides.Number || marked, user[max(0, len(user)-subscriberDigits):])
-				s.keep(hides.Name || marked, folded(name))
+			marked := Hidden(item)
+			if given && (hides.Number || marked) {
+				s.HideNumber(sip.User(uri))
+			}
+			if given && (hides.Name || marked) {
+				s.hide(name)
 			}
 		}
 	}
 	return s
 }
 
-func (s *Secrets) keep(hidden bool, text string) {
-	if hidden && len(text) >= shortestSecret {
+// HideNumber adds a party's number, or other user name.
+func (s *Secrets) HideNumber(number string) {
+	if digits := folded(number); strings.Trim(digits, "0123456789") == "" {
+		number = digits[max(0, len(digits)-subscriberDigits):]
+	}
+	s.hide(number)
+}
+
+func (s *Secrets) hide(text string) {
+	if len(folded(text)) >= shortestSecret && !Anonymous(sipgo.Uri{User: text}) {
 		s.addresses = true
-		s.texts = append(s.texts, text, hex.EncodeToString([]byte(text))) // User-to-User is in hexadecimal (RFC 7433).
+		s.texts = append(s.texts, folded(text), hex.EncodeToString([]byte(text))) // User-to-User is in hexadecimal (RFC 7433).
 	}
 }
 

@@ -57,7 +57,7 @@ export function moveTo(address) {
 }
 
 /**
- * Asks the API, and throws a Refusal unless it agrees. A body that is not a Blob is sent as JSON. An empty parameter is left out.
+ * Asks the API, and throws a Refusal unless it agrees. A body that is not a Blob is sent as JSON.
  * @param {string} path Under /v1/.
  * @param {{method?: string, query?: Record<string, string>, body?: unknown, headers?: Record<string, string>, timeoutMS?: number}} options
  */
@@ -65,7 +65,7 @@ export async function send(path, { method = "GET", query = {}, body, headers = {
   const token = sessionStorage.getItem("token") ?? "";
   if (/[^!-~]/.test(token)) throw new Refusal(401, "the token has a stray character");
   const raw = body === undefined || body instanceof Blob;
-  const response = await fetch(`${node}v1/${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value !== ""))}`, {
+  const response = await fetch(`${node}v1/${path}?${new URLSearchParams(query)}`, {
     method,
     headers: { Authorization: `Bearer ${token}`, ...(raw ? {} : { "Content-Type": "application/json" }), ...headers },
     body: raw ? body : JSON.stringify(body),

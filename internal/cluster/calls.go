@@ -60,6 +60,13 @@ type CallSummary struct {
 	// AnsweredAt and Direction bill a call of which nothing else can be read.
 	AnsweredAt time.Time `cbor:"11,keyasint,omitzero" level:"3"`
 	Direction  string    `cbor:"12,keyasint,omitempty" level:"3"`
+	// Written has the addresses, other than those of Ends, from which its owner has sent messages.
+	Written []netip.Addr `cbor:"13,keyasint,omitempty" level:"5"`
+}
+
+// Signals reports whether an end of the call has its signalling at the address.
+func (s CallSummary) Signals(ip netip.Addr) bool {
+	return slices.ContainsFunc(s.Ends, func(end End) bool { return end.Signal == ip })
 }
 
 // For returns the call as one tenant sees it, or false if that has no part in it.

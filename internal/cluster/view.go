@@ -202,6 +202,14 @@ func (v *View) Reachable(ip netip.Addr) bool {
 	return v.Servers[address.Holder].Draws(address)
 }
 
+// Returned reports whether an address that a server has just been given was out of reach before. No claim has waited for it then.
+func (v *View) Returned(a Address) bool {
+	if a.From != 0 {
+		return !v.Servers[a.From].Draws(a)
+	}
+	return a.Epoch > 1 && a.ReachedRev == 0
+}
+
 // Leaving reports whether the address's server is draining and no heir can draw it: it still works, but its ends must move.
 func (v *View) Leaving(ip netip.Addr) bool {
 	address := v.Addresses[ip]

@@ -34,6 +34,7 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 		IsCarrier:     func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },
 		Unserved:      func(ip netip.Addr) bool { return in.mover.Fault(ip) != nil },
 		Listens:       in.carrierListens,
+		Returned:      func(address cluster.Address) bool { return in.view.Returned(address) },
 		CutOff:        func() bool { return in.node.view.Load().Servers[in.self.Incarnation].CutOff() },
 		// It goes by the address and not by this node's mode: a holder that sent without marks would leave stale ones behind.
 		Backups: func(ctx context.Context, address cluster.Address) transport.Backup {

@@ -123,6 +123,8 @@ type ToHolder struct {
 	Leaves leg.Reserve `cbor:"170,keyasint,omitempty" level:"3"`
 	// Flush asks only for an answer, which shows that the orders before it have been carried out.
 	Flush bool `cbor:"21,keyasint,omitempty"`
+	// Delivered, with Flush, wants no answer while a connection of the address holds a message of the call.
+	Delivered bool `cbor:"22,keyasint,omitempty" level:"5"`
 	// Stay asks that a drain keep the address for that long, until an end on it has had its carrier's turn.
 	Stay time.Duration `cbor:"30,keyasint,omitempty"`
 	// Ticket comes back in the answer to Install, Allocate or Flush. An Install without one gets no answer.

@@ -23,3 +23,12 @@ func (a *Addresses) AnswerDelivery(question peer.Delivery, answer func(peer.Deli
 		a.Loop.Hurry(func() { answer(question) })
 	})
 }
+
+// answerOnceDelivered is AnswerDelivery for an owner that lives, and whose question has followed its messages.
+func (o *Orders) answerOnceDelivered(order peer.ToHolder) {
+	o.Addresses.Undelivered(order.IP, []ident.CallID{order.Call}, func(calls map[ident.CallID]bool) {
+		if !calls[order.Call] {
+			o.Loop.Post(func() { o.answer(order, netip.AddrPort{}, nil) })
+		}
+	})
+}

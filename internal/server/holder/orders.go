@@ -114,7 +114,7 @@ func (o *Orders) dispatch(order peer.ToHolder) bool {
 	switch {
 	case order.Repeated && order.Owner != o.Self && address.Epoch > order.AddressEpoch:
 		// Passed on, it could follow a later request that went straight to the new holder.
-	case o.Mover.awaitsHeir(order), order.Send != nil && o.Addresses.held[order.IP].travels: // Its answer would be lost.
+	case o.Mover.awaitsHeir(order), (order.Send != nil || order.Delivered) && o.Addresses.held[order.IP].travels: // Its answer would be lost.
 		return false
 	case o.Addresses.Holds(order.IP):
 		o.obey(order)
@@ -168,6 +168,8 @@ func (o *Orders) obey(order peer.ToHolder) {
 		o.answer(order, anchor, err)
 	case order.Stay > 0:
 		o.Mover.stay(order.IP, order.Stay)
+	case order.Delivered && o.Addresses.Undelivered != nil:
+		o.answerOnceDelivered(order)
 	case order.Flush:
 		o.answer(order, netip.AddrPort{}, nil)
 	}

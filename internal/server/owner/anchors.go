@@ -200,6 +200,8 @@ func (o *Owner) answered(c *hosted, answer peer.Answer) {
 		o.feed(c, call.Anchored{Leg: asked.leg, Anchor: answer.Anchor, Err: refusal})
 	} else if l := c.findLane(func(l *lane) bool { return l.ticket == answer.Ticket }); l != nil {
 		o.flushed(c, l)
+	} else if c.delivery.answered(answer.Ticket) {
+		o.handOverSoon(c)
 	} else if a := c.anchorAt(answer.Anchor); a != nil && a.ticket == answer.Ticket {
 		a.ticket, a.rebridging = 0, false
 		o.tellMuted(c)

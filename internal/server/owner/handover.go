@@ -15,10 +15,14 @@ import (
 // offerTime is how long an offered call may stay unclaimed before its last owner claims it back.
 const offerTime = 500 * time.Millisecond
 
-// HandOver begins to pass up to n calls to the servers that the plan names.
+// HandOver begins to pass up to n calls to the servers that the plan names. One that waits for a holder takes no other's turn.
 func (o *Owner) HandOver(n int) {
-	calls := o.sortedCalls()
-	for _, c := range calls[:min(len(calls), n)] {
+	for _, c := range o.sortedCalls() {
+		if !c.delivery.askAgain.Running() {
+			if n--; n < 0 {
+				return
+			}
+		}
 		if c.admitted() {
 			o.yield(c, o.Plan.Adopter(o.owned(c, c.machine.Summary())))
 		}
@@ -42,6 +46,7 @@ func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 // the heir claims the call, and whoever claims first wins.
 func (o *Owner) handOver(c *hosted) {
 	began := o.Now()
+	c.offered = true
 	c.machine.Offer()
 	last := c.outcome(call.Effects{Save: true}, o.View.Level)
 	last.help = false // Only the ledger can let another server have it.

@@ -153,5 +153,6 @@ func (o *Owner) send(c *hosted, message call.Message) {
 	if o.Trace != nil {
 		o.Trace(c.id, max(c.epoch, 1), o.Now(), packet.Flow, true, packet.Data)
 	}
+	c.delivery.sent(message)
 	o.Orders.Submit(o.order(c, packet.Flow.Local.Addr(), peer.ToHolder{Send: &packet, Repeated: message.Repeated}))
 }

@@ -123,12 +123,14 @@ type hosted struct {
 	untraced  []*peer.SIP // Received while the loop was behind, and left for the next step to trace.
 	saveDue   bool
 	heir      ident.Incarnation // The server to which the call is handed once it is idle.
+	offered   bool              // Its next save lets the heir claim it.
 	yieldedAt time.Time         // When it was first asked for.
 	offeredAt time.Time         // When it sent a 200 whose ACK has yet to bring the answer.
 	joining   *joining          // Nil unless it waits for another call.
 	joined    ident.CallID      // The other call of its last join.
 	shown     lamps.Call
 	silenced  silenced       // silenced.go
+	delivery  delivery       // delivery.go
 	lanes     []*lane        // order.go
 	ordered   []awaitedOrder // ordered.go
 
@@ -178,7 +180,7 @@ func (o *Owner) drop(c *hosted) {
 		delete(o.calls, c.id)
 	}
 	callsOwned.Set(float64(len(o.calls)))
-	for _, t := range []*loop.Timer{&c.tick, &c.saveSoon, &c.joinWait, &c.reinstall, &c.patience} {
+	for _, t := range []*loop.Timer{&c.tick, &c.saveSoon, &c.joinWait, &c.reinstall, &c.patience, &c.delivery.askAgain} {
 		t.Stop()
 	}
 	o.freeUninstalled(c)

@@ -102,7 +102,7 @@ func (e encoded) Encode(level.Level) []byte { return e.value }
 // owned returns the ownership record that the call's next save writes, but for its audio.
 func (o *Owner) owned(c *hosted, summary cluster.CallSummary) cluster.Owned {
 	summary.SavedAt, summary.SavedUnder = o.Now(), max(c.epoch, 1)
-	owned := cluster.Owned{ID: c.id, Owner: o.Self, Epoch: max(c.epoch, 1), Summary: summary, Offered: c.heir != 0}
+	owned := cluster.Owned{ID: c.id, Owner: o.Self, Epoch: max(c.epoch, 1), Summary: summary, Offered: c.offered}
 	// An ended call is soon gone, and filing it elsewhere would cost the store another key.
 	if owned.Via = c.via; !owned.Summary.Ended || !c.via.IsValid() {
 		owned.Via = o.Plan.Via(owned)

@@ -34,7 +34,7 @@ func (o *Owner) run(c *hosted) {
 		case len(c.queue) > 0:
 			env := o.env(c)
 			o.apply(o.step(c, env, c.begin(env)))
-		case c.heir != 0 && c.admitted() && !c.withholds() && !o.expectsAnswer(c) && !o.Store.Owes(c.id):
+		case c.heir != 0 && c.admitted() && !c.withholds() && !o.expectsAnswer(c) && !o.Store.Owes(c.id) && o.delivered(c):
 			o.handOver(c)
 		case c.saveDue && c.admitted() && c.background == nil:
 			o.saveInBackground(c)
@@ -86,6 +86,9 @@ func (c *hosted) hasMessage() bool {
 // outcome works out all that carrying out the effects needs from the call's value.
 func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 	st := step{call: c, effects: effects, saves: effects.Save || effects.Txn != nil || effects.Notes != nil || effects.Record != nil || effects.Done && c.admitted()}
+	if c.delivery.prepare(effects.Send, &c.summary) && c.admitted() {
+		st.saves = true
+	}
 	st.deadline = c.machine.Deadline()
 	if !effects.Done && (st.saves || c.admitted()) {
 		st.room = spareAnchors.Get()
@@ -95,7 +98,7 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 		st.value = c.machine.Encode(l)
 	}
 	if st.saves {
-		st.summary, st.help = c.machine.Summary(), c.emergency || c.machine.SeeksHelp()
+		st.summary, st.help = c.delivery.list(c.machine.Summary()), c.emergency || c.machine.SeeksHelp()
 	}
 	if st.saves && !st.summary.Ended && (st.summary.Answered || slices.ContainsFunc(st.anchors, func(s media.Spec) bool { return s.Bridges() })) {
 		st.audio = codec.Encode(level.Trim(l, st.anchors))

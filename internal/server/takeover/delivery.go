@@ -34,6 +34,7 @@ func (b *pending) key() lostCall { return lostCall{b.Was.Owner, b.Was.ID} }
 func (t *Takeover) claimDelivered(l *loss, bids []*pending) {
 	for _, b := range bids {
 		if t.undelivered[b.key()] = b; t.do.AskDelivery != nil {
+			b.awaited = slices.Clone(b.Was.Summary.Written)
 			for _, end := range b.Was.Summary.Ends {
 				b.awaited = append(b.awaited, end.Signal)
 			}
@@ -98,7 +99,8 @@ func (t *Takeover) followMoves(call callstore.Listed, before *cluster.View) {
 	}
 }
 
-// awaitedAt returns the addresses for whose holders a bid still waits. The connections of one that is gone went with it.
+// awaitedAt returns the addresses for whose holders a bid still waits. If one that is gone returns, those of its
+// connections that may hold a call's message are reset.
 func (t *Takeover) awaitedAt(b *pending) []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(b.awaited), func(ip netip.Addr) bool { return !t.View.Reachable(ip) })
 }

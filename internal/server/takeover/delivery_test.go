@@ -90,6 +90,9 @@ func TestNoCallIsClaimedWithoutItsHoldersWord(t *testing.T) {
 		s.do.Claim = func(bids []Bid) { claims += len(bids) }
 		s.NoteFences()
 		summary := cluster.CallSummary{Answered: true, Ends: []cluster.End{{Signal: here, Anchor: anchor}, {Signal: there}}}
+		if !anchor.IsValid() { // Its other end has left.
+			summary.Ends, summary.Written = summary.Ends[:1], []netip.Addr{there}
+		}
 		s.takeShare(s.lost[lost], &callstore.Listing{Calls: []callstore.Listed{{Owned: cluster.Owned{ID: "call", Owner: lost, Via: here, Summary: summary}}}})
 		s.Delivered(peer.Delivery{Lost: lost, IP: here, Calls: []ident.CallID{"call"}})
 		if loop.Advance(time.Minute); claims > 0 {

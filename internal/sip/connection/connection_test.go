@@ -36,6 +36,7 @@ func TestAPeerThatAcknowledgesNothingHasTheLimitThatSuitsIt(t *testing.T) {
 		"a carrier that listens": {request(sipgo.BYE, sip.Packet{}), Signs{Listens: true}, StallLimit},
 		"an address on its way":  {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{Barred: true}, time.Hour},
 		"an outage":              {request(sipgo.BYE, sip.Packet{}), Signs{Excused: true}, time.Hour},
+		"a cut from all ends":    {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{CutOff: true}, time.Hour},
 	} {
 		w, lasted := newWorld(t, 0), time.Duration(0)
 		w.write(c.message)

@@ -54,6 +54,11 @@ type Mark struct {
 	// Key 163 is taken: builds of level 3 send it.
 }
 
+// HoldsCalls reports whether the peer may lack a message of a call.
+func (mark Mark) HoldsCalls() bool {
+	return len(mark.Calls) > 0 || slices.ContainsFunc(mark.Queue, func(w Waiting) bool { return w.Packet.Call != "" })
+}
+
 // Waiting is a Message that the next holder seals and sends.
 type Waiting struct {
 	Packet sip.Packet `cbor:"1,keyasint"`

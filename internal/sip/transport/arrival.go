@@ -38,6 +38,7 @@ const (
 	oldCipher   connection.Obstacle = "cipher" // Of a server that runs another release.
 	noSocket    connection.Obstacle = "socket"
 	overLimit   connection.Obstacle = "limit"
+	formerOwner connection.Obstacle = "former_owner"
 	missedBytes connection.Obstacle = "gap"
 )
 

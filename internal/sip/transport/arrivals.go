@@ -157,6 +157,9 @@ func (r *arrivals) place(a *arrival) (replaced *stream) {
 	if a.Epoch >= s.epoch || r.seen[id] || c != nil && !awaited || s.leaving || s.ctx.Err() != nil {
 		return nil
 	}
+	if s.returned && a.HoldsCalls() {
+		a.Obstacle = formerOwner
+	}
 	if r.seen[id] = true; a.Obstacle != "" {
 		r.count(a, a.Obstacle)
 		return nil

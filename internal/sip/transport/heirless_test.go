@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"stayline/internal/cluster"
 )
 
 func TestAnAddressWithoutAnHeirResetsItsConnections(t *testing.T) {
@@ -29,6 +31,21 @@ func TestAnAddressThatCannotBeDrawnKeepsNoCallFromItsClaim(t *testing.T) {
 			if time.Since(began) > 10*claimLimit {
 				t.Fatal("the claim still waits")
 			}
+		}
+	})
+}
+
+func TestAnAddressThatReturnsDeliversNoMessageOfAFormerOwner(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.path.lose(p.port, everything)
+		r.Send(p.notice("news"))
+		p.awaitMark("the message", writing3Segments)
+		left := r.crash()
+		r.path.lose(p.port, nil)
+		r.cfg.Returned = func(cluster.Address) bool { return true }
+		r.takeOver(left, func() {})
+		if await(t, r.site(nearEnd).arrivals.settled); r.streamOf(p.flow) != nil {
+			t.Error("the connection goes on")
 		}
 	})
 }

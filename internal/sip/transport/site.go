@@ -40,16 +40,17 @@ type site struct {
 	// overhears says that its UDP socket lingers too.
 	overhears atomic.Bool
 
-	t       *Transport
-	local   netip.AddrPort // For UDP and TCP.
-	epoch   ident.Epoch
-	planned bool      // The last holder gave the address up while alive.
-	since   time.Time // On the cluster's clock.
-	opened  time.Time
-	ctx     context.Context
-	cancel  context.CancelFunc
-	udp     *udpSocket
-	stamps  stamps // Only the inbox uses it.
+	t        *Transport
+	local    netip.AddrPort // For UDP and TCP.
+	epoch    ident.Epoch
+	planned  bool      // The last holder gave the address up while alive.
+	returned bool      // As Config.Returned says.
+	since    time.Time // On the cluster's clock.
+	opened   time.Time
+	ctx      context.Context
+	cancel   context.CancelFunc
+	udp      *udpSocket
+	stamps   stamps // Only the inbox uses it.
 	// lingering ends when the sockets of a closed site are needed no more, and gone is closed once its connections are.
 	lingering context.Context
 	depart    context.CancelFunc
@@ -74,6 +75,7 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, planned: address.Planned, since: clock.Now(), opened: time.Now(),
 		claims: claims{asked: map[ident.CallID]span{}}, streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
+	s.returned = t.cfg.Returned != nil && t.cfg.Returned(address)
 	var err error
 	if s.udp, err = listenUDP(s.local, t.prepareUDP); err != nil {
 		return nil, fmt.Errorf("SIP: %w", err)

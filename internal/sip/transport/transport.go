@@ -86,6 +86,8 @@ type Config struct {
 	Drawn func(ip netip.Addr) bool
 	// Unserved, if set, reports whether a fault keeps the network from being told of a held address.
 	Unserved func(ip netip.Addr) bool
+	// Returned, if set, reports whether calls may have changed owners without a question to Undelivered about an address.
+	Returned func(address cluster.Address) bool
 	// CutOff, if set, reports whether the server reaches no end at all, so that no peer is to blame for its silence.
 	CutOff func() bool
 	// IsCarrier, if set, reports whether a connection comes from a trunk's host.

@@ -92,7 +92,7 @@ func Check(h *history.History) Report {
 	}
 	for _, rule := range []func(){
 		c.readPackets, c.readRebirths, c.coverage, c.silence, c.streams, c.privacy, c.encryption, c.connections, c.senders, c.outcomes, c.endings, c.limits,
-		c.dialogs, c.strays, c.reinvites, c.trunk, c.registrations,
+		c.dialogs, c.epochs, c.strays, c.reinvites, c.trunk, c.registrations,
 		c.records, c.overload, c.troubles, c.lamps, c.owners, c.provisioning,
 		c.services, c.mixes, c.queue, c.queueBooks, c.messages, c.recordings,
 	} {

@@ -35,6 +35,17 @@ func response(p history.Packet) history.Packet {
 	return p
 }
 
+// underEpoch is a request of the cluster's in the call "id".
+func underEpoch(at history.Time, party, callID, cseq, ownerEpoch string) history.Packet {
+	p := sip(at, party, callID, cseq, 0, "")
+	from := "From: a;tag=id-1"
+	if ownerEpoch != "" {
+		from += "\r\nOwner-Epoch: " + ownerEpoch
+	}
+	p.Text = strings.Replace(p.Text, "From: a", from, 1)
+	return p
+}
+
 // overlap moves the address from s2 to s3 at 30 s, and has s2 send once more.
 func overlap(late history.Burst) change {
 	return func(h *history.History) {
@@ -348,6 +359,10 @@ var breaches = map[string][]change{
 		h.Faults = append(h.Faults, history.Fault{Span: span(30.1, 30.4), Kind: history.Freeze, Nodes: []string{"s2"}})
 		rejoin(h, "s2", 30)
 	}},
+	"P3: no old owner's reply follows a new owner's message": {
+		receive(underEpoch(22, "carrier", "out", "131073 BYE", ""), underEpoch(23, "phone", "in", "65537 ACK", "1")),
+		receive(underEpoch(22, "carrier", "out", "65537 ACK", "2"), underEpoch(23, "phone", "in", "65537 ACK", "1")),
+	},
 	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, "")), replaced(receive(sip(22, "carrier", "new", "2 BYE", 0, "")))},
 	"P2, P9: a connection breaks only with its server": {
 		broke(history.Connection{Span: span(1, 15), Address: "a"}), broke(history.Connection{Span: span(1, 21), Address: "b"}),

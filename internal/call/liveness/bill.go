@@ -101,7 +101,7 @@ func (e *Evidence) end() Moment {
 		m.At = between
 	}
 	// Our BYE or its answer was lost or held up. The middle halves the error.
-	if gap := m.Latest.Sub(m.Earliest); m.Earliest.Equal(e.ToldAt) && !e.found(saidBye) && gap > 0 && gap < 2*Precision {
+	if gap := m.Latest.Sub(m.Earliest); txn.Due(e.ToldAt, m.Earliest) && !e.found(saidBye) && gap > 0 && gap < 2*Precision {
 		m.At = m.Earliest.Add(gap / 2)
 	}
 	lower(&m.Earliest, m.At)

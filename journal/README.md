@@ -22,6 +22,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 ## Takeover
 
 - [timers-in-our-own-faults](timers-in-our-own-faults.md): Why no end is cleared while its server reaches nobody.
+- [one-barrier-between-owners](one-barrier-between-owners.md): Why no message of an old owner follows a claim, in a takeover or a drain.
 - [standbys](standbys.md): A copy of each call's audio state brings the audio back without the store.
 - [fixed-partners](fixed-partners.md): Standbys that stay when another server goes.
 - [one-plan-for-a-site](one-plan-for-a-site.md): A survivor's plans, lists, routes and loans when a site goes.

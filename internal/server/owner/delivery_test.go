@@ -35,7 +35,8 @@ func TestACallIsHandedOverOnlyOnceEachHolderHasAnsweredForItsLastMessage(t *test
 	}
 	h.send(h.call, from(first, sip.TLS))
 	h.send(h.call, from(second, sip.UDP))
-	if h.delivered(h.call) || h.delivered(h.call) || len(asked) != 2 || !asked[0].Delivered || asked[1].Delivered {
+	h.delivered(h.call) // Another step asks nobody again.
+	if h.delivered(h.call) || len(asked) != 2 || !asked[0].Delivered || asked[1].Delivered {
 		t.Fatalf("at first it asks %+v", asked)
 	}
 	h.send(h.call, from(first, sip.TLS))

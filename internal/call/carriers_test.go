@@ -280,3 +280,25 @@ func TestNoPassedHeaderShowsTheNumberOfAPhoneThatWithholdsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestARedirectionReachesATrunkThatEverybodysEmergencyNumberHas(t *testing.T) {
+	for _, onTheirRoute := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				withNeighbour(f)
+				f.Trunks, f.Emergency[0].Trunks = append(f.Trunks, directory.Trunk{Name: "shared", Host: "shared.test"}), []string{"first"}
+				f.Emergency = append(f.Emergency, directory.Emergency{Number: "933", Trunks: []string{"shared"}},
+					directory.Emergency{Number: "911", Tenant: f.Tenants[1].Name, Trunks: []string{"shared"}})
+				if onTheirRoute {
+					f.Routes = append(f.Routes, directory.Route{Prefix: "+", Tenant: f.Tenants[1].Name, Trunks: []string{"shared"}})
+				}
+			})
+			shared := w.carrier("shared")
+			w.carrier("second")
+			w.carrier("first").OnCall = func(c *calltest.Call) { c.Refuse(302, "Contact: <sip:1@shared.test>\r\n") }
+			w.phone("100").Dial("911")
+			w.wait(time.Second)
+			expect(w, "that the call left on it", len(shared.Calls) > 0, !onTheirRoute)
+		})
+	}
+}

@@ -15,6 +15,6 @@
 The first form of the last two rules was wider, and [a tester broke it](field-nearer-stranger-takes-talking-phones-audio.md).
 The script's stranger shares 21 bits with the signalling and its pool 22, so it passes by the third rule with nothing to spare, and hears the 2 s before the phone speaks. That is [what is left](stranger-who-knows-the-port.md).
 
-**Cost.** A pooled caller has no early media either way, and a pooled phone that answers `recvonly` hears nothing and is cleared, though it sends keep-alives. Both worked before. Their packets look like a stranger's, and this is the safe side.
+**Cost.** A pooled caller has no early media either way, and a pooled phone that answers `recvonly` hears nothing and is cleared, though it sends keep-alives. A carrier that is reached only at a far address which its SDP lacks hears nothing. All three worked before. Their packets look like a stranger's, and this is the safe side.
 
 **Test.** `TestAnEndThatSendsNothingHasNoSourceButItsOwn`, `TestAStrangerIsSentNothingOfACarriersCall` and `TestAPooledPhoneThatStartsLateTakesItsAudioFromAStranger`. The script is `test/repro/field-stranger-hears-end-that-sends-nothing`.

@@ -134,6 +134,10 @@ func TestAStrangerIsSentNothingOfACarriersCall(t *testing.T) {
 		if source, _ := holder.Source(); source != stranger.from || holder.Target(packet.IsRTP) != spec.Remote || holder.SecondTarget(packet.IsRTP).IsValid() {
 			t.Errorf("with the source %s, audio goes to %s and %s", source, holder.Target(packet.IsRTP), holder.SecondTarget(packet.IsRTP))
 		}
+		remapped := &sender{from: at("192.0.2.10:6000"), ssrc: 2, sequence: stranger.sequence}
+		if !holder.AdmitRTP(remapped.from, remapped.next(), false, holder.now) || holder.Target(packet.IsRTP) != spec.Remote {
+			t.Errorf("the stream is not heard from its next address, or audio goes to %s", holder.Target(packet.IsRTP))
+		}
 	}
 }
 

@@ -240,6 +240,7 @@ type Directory interface {
 	Trunks() []Trunk // In order of name.
 	Route(tenant, e164 string) (Route, bool)
 	// IsOthers reports whether a trunk is in other tenants' routes, emergency numbers or destinations, and in none of this one's and no general route.
+	// A general emergency number makes it everybody's too, unless it is on a tenant's route.
 	IsOthers(trunk, tenant string) bool
 	// Emergency returns the tenant's own emergency number, else its country's, else the one for all tenants.
 	Emergency(tenant, dialled string) (Emergency, bool)

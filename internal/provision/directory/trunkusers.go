@@ -6,19 +6,25 @@ import (
 	"sync"
 )
 
-// trunkUsers has each trunk that some things name, with those things' tenants. It is filled when first asked.
+// trunkUsers has each trunk that some things name. It is filled when first asked.
 type trunkUsers struct {
 	once  sync.Once
-	named map[string]map[string]bool
+	named map[string]users
 }
 
-// of reads either the general routes, which can be very many, or all that belongs to tenants.
-func (u *trunkUsers) of(s *Snapshot, general bool, trunk string) (tenants map[string]bool) {
+// users are the tenants and the kinds of the things that name one trunk.
+type users struct {
+	tenants map[string]bool
+	kinds   map[Kind]bool
+}
+
+// of reads either the general routes, which can be very many, and emergency numbers, or all that belongs to tenants.
+func (u *trunkUsers) of(s *Snapshot, general bool, trunk string) users {
 	u.once.Do(func() {
-		u.named = map[string]map[string]bool{}
-		kinds := []Kind{KindRoute}
+		u.named = map[string]users{}
+		kinds := []Kind{KindRoute, KindEmergency}
 		if !general {
-			kinds = slices.Concat(kinds, []Kind{KindEmergency, KindNumber}, extensionKinds)
+			kinds = slices.Concat(kinds, []Kind{KindNumber}, extensionKinds)
 		}
 		for _, kind := range kinds {
 			for key, value := range s.table.Scan(prefix(kind, ""), "") {
@@ -27,7 +33,7 @@ func (u *trunkUsers) of(s *Snapshot, general bool, trunk string) (tenants map[st
 					continue
 				}
 				if ref := refOf(key); (s.Owner(ref) == "") == general {
-					u.add(s.Owner(ref), s.needsOf(ref.Tenant, s.thing(ref)))
+					u.add(s.Owner(ref), kind, s.needsOf(ref.Tenant, s.thing(ref)))
 				}
 			}
 		}
@@ -35,20 +41,24 @@ func (u *trunkUsers) of(s *Snapshot, general bool, trunk string) (tenants map[st
 	return u.named[trunk]
 }
 
-func (u *trunkUsers) add(tenant string, targets []Ref) {
+func (u *trunkUsers) add(tenant string, kind Kind, targets []Ref) {
 	for _, target := range targets {
 		if target.Kind != KindTrunk {
 			continue
 		}
-		if u.named[target.Name] == nil {
-			u.named[target.Name] = map[string]bool{}
+		if _, known := u.named[target.Name]; !known {
+			u.named[target.Name] = users{map[string]bool{}, map[Kind]bool{}}
 		}
-		u.named[target.Name][tenant] = true
+		u.named[target.Name].tenants[tenant], u.named[target.Name].kinds[kind] = true, true
 	}
 }
 
 // IsOthers implements Directory.
 func (s *Snapshot) IsOthers(trunk, tenant string) bool {
 	owners := s.ownTrunks.of(s, false, trunk)
-	return len(owners) > 0 && !owners[tenant] && len(s.generalTrunks.of(s, true, trunk)) == 0
+	if len(owners.tenants) == 0 || owners.tenants[tenant] {
+		return false
+	}
+	general := s.generalTrunks.of(s, true, trunk).kinds
+	return !general[KindRoute] && (!general[KindEmergency] || owners.kinds[KindRoute])
 }

@@ -134,7 +134,7 @@ func (s *step) invited(e Invited) {
 	case refusal.Status != 0:
 		l.In.Fields = refusal.Fields
 		s.end(routing.Failure{Status: refusal.Status, Cause: "bad_request"}, s.Now)
-	case s.isDisabled(l.Trunk) && !s.exemptFromChecks(req, target) && !s.mayBeCallBack(req, target):
+	case s.isDisabled(l.Trunk) && !s.exemptFromChecks(req, target) && !s.mayBeCallBack(l, req, target):
 		s.end(routing.Unavailable, s.Now)
 	case hops <= 1:
 		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)

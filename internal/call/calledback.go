@@ -32,7 +32,10 @@ func (d *dialler) awaitCallBack(s *step, l *leg.Leg) {
 }
 
 // mayBeCallBack reports whether a carrier's call says that it is one (RFC 7090), or is for a number that awaits one.
-func (s *step) mayBeCallBack(req *sipgo.Request, target routing.Target) bool {
+func (s *step) mayBeCallBack(caller *leg.Leg, req *sipgo.Request, target routing.Target) bool {
+	if caller.Party.Feature {
+		return false
+	}
 	return strings.EqualFold(sip.Value(req, "Priority"), "psap-callback") ||
 		target.Number != "" && s.Now.Before(s.View.CallBacksUntil(func(c cluster.CallBack) bool { return c.Number == target.Number }))
 }

@@ -65,3 +65,14 @@ func TestAnEmergencyCallRingsOnUntilItsCallerHasConnectedAgain(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestADisabledFeatureServerCannotPassForACallBack(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			f.Trunks = append(f.Trunks, directory.Trunk{Name: "pbx", Host: "pbx.test", Serves: []string{"acme"}, Disabled: true})
+		})
+		pbx := w.carrier("pbx")
+		pbx.Headers = "Priority: psap-callback\r\n"
+		w.refused(pbx.Dial(outside), 503, "unreachable")
+	})
+}

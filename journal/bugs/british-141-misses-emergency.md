@@ -6,6 +6,6 @@
 
 **Cause.** Only codes with `*` or `#` counted as a habit.
 
-**Fix.** The codes of six countries that are digits alone count too, for those countries' tenants.
+**Fix.** The codes of six countries that are digits alone count too, for those countries' tenants, if [nothing else comes before the number](calls-ordinary-number-reaches-emergency.md).
 
 **Test.** `TestEachTenantReachesItsOwnEmergencyService`.

@@ -13,15 +13,9 @@ import (
 // habit matches what people dial before any outside number: a code for their caller ID, and digits for an outside line, in either order.
 var habit = regexp.MustCompile(`^(?:(?:\*\d\d#?|#\d\d#)?[089]{0,2}|[089]{1,2}(?:\*\d\d#?|#\d\d#))$`)
 
-// callerIDCodes has, by country code, those for the caller ID that are digits alone.
+// callerIDCodes has, by country code, those for the caller ID that are digits alone. With any other prefix they would make real numbers.
 var callerIDCodes = map[string][]string{
 	"33": {"3651"}, "34": {"067"}, "44": {"141", "1470"}, "61": {"1831", "1832"}, "81": {"184", "186"}, "353": {"141", "142"},
-}
-
-// isHabit takes such a code as it does *67.
-func (p plan) isHabit(dialled string) bool {
-	return len(dialled) <= len("#31#99") && (habit.MatchString(dialled) ||
-		slices.ContainsFunc(callerIDCodes[p.country], func(code string) bool { return habit.MatchString(strings.Replace(dialled, code, "*67", 1)) }))
 }
 
 // maxEmergencyDigits keeps ordinary numbers from costing any lookups.
@@ -129,8 +123,9 @@ func emergencyTarget(tenant string, emergency directory.Emergency) Target {
 func (p plan) prefixedEmergency(dir directory.Directory, tenant, dialled string) (directory.Emergency, bool) {
 	dialled = strings.TrimSuffix(strings.ReplaceAll(dialled, ",", ""), "#")
 	for i := max(0, len(dialled)-maxEmergencyDigits); i < len(dialled); i++ {
+		coded := slices.Contains(callerIDCodes[p.country], dialled[:i])
 		for _, prefix := range [...]string{"", p.national, "+", "+" + p.country, p.international + p.country} {
-			if before, cut := strings.CutSuffix(dialled[:i], prefix); cut && p.isHabit(before) {
+			if before, cut := strings.CutSuffix(dialled[:i], prefix); coded || cut && len(before) <= len("#31#99") && habit.MatchString(before) {
 				if emergency, ok := dir.Emergency(tenant, dialled[i:]); ok {
 					return emergency, true
 				}

@@ -23,7 +23,7 @@ func TestEachTenantReachesItsOwnEmergencyService(t *testing.T) {
 	}
 	for asked, trunks := range map[[2]string][]string{
 		{"us", "911"}: {"all"}, {"own", "911"}: {"own"}, {"own", "9+1911"}: {"own"}, {"uk", "112"}: {"uk"}, {"uk", "9112"}: {"uk"}, {"us", "112"}: nil, {"us", "9112"}: nil,
-		{"uk", "141112"}: {"uk"}, {"uk", "91470112"}: {"uk"}, {"us", "141911"}: nil,
+		{"uk", "141112"}: {"uk"}, {"uk", "1470112"}: {"uk"}, {"uk", "091410112"}: nil, {"uk", "9141112"}: nil, {"us", "141911"}: nil,
 	} {
 		if target := Dial(dir, asked[0], asked[1]); !slices.Equal(target.Trunks, trunks) || target.Emergency != (trunks != nil) {
 			t.Errorf("%v: %+v", asked, target)

@@ -87,6 +87,7 @@ func (p *presentation) extras(l, caller *leg.Leg) (fields txn.Fields) {
 func (p *presentation) secrets() (secrets privacy.Secrets) {
 	if id := routing.Present(p.dir, p.caller, p.target); id.Withheld {
 		secrets.HideNumber(id.Number)
+		secrets.AnyNumber = p.caller.Extension != "" // Any of its tenant's would give it away.
 	}
 	for _, b := range p.path[1:] {
 		if phone, _ := p.dir.Phone(b.Target.Tenant, b.Target.Name); phone.Withhold && (p.carrier || b.Target.Tenant != p.target.Tenant) {

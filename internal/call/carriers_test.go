@@ -267,7 +267,7 @@ func TestNoPassedHeaderShowsTheNumberOfAPhoneThatWithholdsIt(t *testing.T) {
 			w.provision(func(f *directory.File) {
 				f.Trunks[0].PassHeaders, f.Trunks[1].PassHeaders = []string{"X-Caller", "X-Case"}, []string{"X-Caller", "X-Case"}
 				desk := &f.Tenants[0].Phones[0]
-				desk.Withhold, desk.CallerID, desk.Forward = true, reception, &directory.Forward{Always: outside}
+				desk.Withhold, desk.CallerID, desk.Forward = true, "+12025550999", &directory.Forward{Always: outside}
 			})
 			from, number := w.phone("100"), outside
 			if forwards {

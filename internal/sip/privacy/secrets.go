@@ -21,11 +21,14 @@ const (
 
 var (
 	anyAddress    = regexp.MustCompile(`(?i)\b(sips?|tel):`)
+	anyNumber     = regexp.MustCompile(`\d{7}`)
 	hiddenHistory = regexp.MustCompile(`(?i)[?&]privacy=history`) // RFC 7044 §10.1.1.
 )
 
 // Secrets are what a request's other headers must not show of the parties that it hides.
 type Secrets struct {
+	// AnyNumber hides whatever is long enough to be a phone number.
+	AnyNumber bool
 	// addresses says that somebody is hidden, and any address may be that party's.
 	addresses bool
 	texts     []string
@@ -72,7 +75,7 @@ func (s *Secrets) hide(text string) {
 
 // ShownBy reports whether a header's value may show one of them.
 func (s Secrets) ShownBy(value string) bool {
-	if s.addresses && anyAddress.MatchString(value) || Hidden(value) || hiddenHistory.MatchString(value) {
+	if s.AnyNumber && anyNumber.MatchString(folded(value)) || s.addresses && anyAddress.MatchString(value) || Hidden(value) || hiddenHistory.MatchString(value) {
 		return true
 	}
 	return slices.ContainsFunc(s.texts, func(text string) bool { return strings.Contains(folded(value), text) })

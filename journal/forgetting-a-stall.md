@@ -33,6 +33,7 @@ The last row cannot be closed by any rule that forgets: the long lease happened 
 
 Forgetting was chosen because a false takeover loses no call and costs one server's callers one short gap, while the long lease adds 130 ms to every real loss for minutes. To remember every stall again, have `Status.Woke` never be set.
 
-## What is left
+## Later
 
-A stall of 1.5 s or more raises the shortest lease to 160 ms, and that is still remembered for minutes. One of 100 ms does the same with 1.5 ms for each server.
+A tester showed the last row on real machines, with stalls 7 s apart. The stall is [now kept for 15 to 30 s](bugs/gray-forgotten-stall-replaces-healthy-server.md).
+A stall of 1.5 s or more [is no longer remembered for minutes](bugs/gray-first-long-stall-keeps-lease-long.md).

@@ -14,6 +14,9 @@ const (
 	// It keeps room for four times its lateness, but no more than Cautious, for up to rememberFor: a machine that
 	// has stalled once does so again, and for longer.
 	rememberFor = 10 * time.Minute
+	// The first stall that all machines share counts for up to sharedFor, since a host that has stalled is likeliest to do so
+	// again at once, and less evenly.
+	sharedFor = 30 * time.Second
 	// Each server of the cluster adds perServer to the shortest lease, which bounds the renewals that a grantor gets.
 	perServer = 300 * time.Microsecond
 	// It adds perStalledServer while stalls are common, since renewals go ahead of the work that is late.
@@ -28,6 +31,7 @@ type length struct {
 	began         clock.Boot
 	usual         time.Duration // A moving mean of the waits.
 	recent, older peak
+	firstShared   peak
 	stall         stall
 	sharedAt      clock.Boot // Of the last stall that was shared; zero for never.
 	// roundTrip is the shortest recent one to a majority, and nearness by how much that falls short of Cautious.
@@ -70,7 +74,7 @@ func (l *length) interval() time.Duration {
 
 func (l *length) at(now clock.Boot) time.Duration {
 	l.settle(now)
-	lease := max(l.base(), l.stall.lease, l.recent.at(now, stretchFor), l.older.at(now, rememberFor))
+	lease := max(l.base(), l.stall.lease, l.recent.at(now, stretchFor), l.firstShared.at(now, sharedFor), l.older.at(now, rememberFor))
 	if now.Sub(l.began) < stretchFor {
 		return max(lease, Cautious)
 	}
@@ -96,9 +100,11 @@ func (l *length) waited(now clock.Boot, wait time.Duration) {
 }
 
 func (l *length) noteStall(now clock.Boot, lease time.Duration) {
-	if l.settle(now); lease <= l.base() {
+	switch l.settle(now); {
+	case lease <= l.base() && l.slack > 0: // The base is raised only for as long as the slack lasts.
+	case lease <= l.base():
 		l.remember(now, lease)
-	} else if lease > l.stall.lease {
+	case lease > l.stall.lease:
 		l.stall.lease, l.stall.until = lease, now.Add(Cautious)
 	}
 }
@@ -112,7 +118,7 @@ func (l *length) settle(now clock.Boot) {
 		return
 	}
 	if s.shared && (l.sharedAt == 0 || now.Sub(l.sharedAt) > rememberFor) {
-		l.recent.note(now, stretchFor, s.lease)
+		l.firstShared.note(now, sharedFor, s.lease)
 	} else {
 		l.remember(now, s.lease)
 	}

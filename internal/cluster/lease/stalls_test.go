@@ -136,16 +136,16 @@ func (b *bench) expectLeases(when string, short bool) {
 	}
 }
 
-func TestOneSharedStallIsForgottenInSecondsAndASecondIsNot(t *testing.T) {
+func TestOneSharedStallIsForgottenInHalfAMinuteAndASecondIsNot(t *testing.T) {
 	for seed := range uint64(8) {
 		r, b := rand.New(rand.NewPCG(seed, 0)), newBenchAt(t, level.Highest)
 		b.run(time.Duration(seed) * step) // At each point between two renewals.
 		stall := time.Duration(40+10*seed) * step
 		b.stallAll(r, stall, 0, 8*step)
-		b.run(stretchFor + time.Second)
+		b.run(sharedFor + time.Second)
 		b.expectLeases("after one stall", true)
 		b.stallAll(r, stall, 0, 8*step)
-		b.run(stretchFor + time.Second)
+		b.run(sharedFor + time.Second)
 		b.expectLeases("after two", false)
 	}
 }
@@ -153,7 +153,7 @@ func TestOneSharedStallIsForgottenInSecondsAndASecondIsNot(t *testing.T) {
 func TestADeathAfterASharedStallIsReportedAsSoonAsAny(t *testing.T) {
 	b := newBenchAt(t, level.Highest)
 	b.stallAll(rand.New(rand.NewPCG(1, 0)), 90*step, 0, 0)
-	b.run(stretchFor + time.Second)
+	b.run(sharedFor + time.Second)
 	b.freeze(true, 7)
 	b.expectQuiet(Default+overhead, 0, 7)
 }
@@ -166,7 +166,7 @@ func TestAStallThatServerAndGrantorsDidNotShareIsRemembered(t *testing.T) {
 		b.freeze(true, stalled...)
 		b.run(60 * step)
 		b.freeze(false, stalled...)
-		if b.run(2 * stretchFor); b.machines[7].holder.Lease(b.now) != Cautious {
+		if b.run(sharedFor + time.Second); b.machines[7].holder.Lease(b.now) != Cautious {
 			t.Errorf("%s: a lease of %v", name, b.machines[7].holder.Lease(b.now))
 		}
 	}
@@ -202,6 +202,32 @@ func TestASharedStallThatMadeAServerSuspectIsRemembered(t *testing.T) {
 	b.freeze(true, 7)
 	b.run(Default * 2 / 3)
 	b.stallAll(rand.New(rand.NewPCG(1, 0)), 60*step, 0, 0)
-	b.run(stretchFor + time.Second)
+	b.run(sharedFor + time.Second)
 	b.expectLeases("after it", false)
+}
+
+func TestAnUnevenStallSoonAfterASharedOneReplacesNobody(t *testing.T) {
+	r, b := rand.New(rand.NewPCG(1, 0)), newBenchAt(t, level.Highest)
+	b.stallAll(r, 70*step, 0, 0)
+	b.run(sharedFor/2 - time.Second)
+	b.freeze(true, 7)
+	b.run(80 * step)
+	b.stallAll(r, 40*step, 0, 0)
+	b.run(time.Second)
+	b.expectLeases("after it", false)
+}
+
+func TestLeasesAreShortAgainOnceTheSlackHasGone(t *testing.T) {
+	b := newBenchAt(t, level.Highest)
+	for _, m := range b.machines {
+		m.holder.Starved(b.now, 2*time.Second)
+	}
+	b.run(time.Second)
+	b.expectLeases("with the slack", false)
+	b.run(45 * time.Second)
+	for _, m := range b.machines {
+		if lease := m.holder.Lease(b.now); lease > 2*Default {
+			t.Errorf("%s has a lease of %v", m.name(), lease)
+		}
+	}
 }

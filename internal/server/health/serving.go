@@ -273,7 +273,7 @@ func (s *Serving) check(address cluster.Address) error {
 	} else if lost := errors.Is(fault, errLost); s.Plan.Relief(address) == 0 || lost && s.mostAreFaulty() {
 		t.failedAt = time.Time{} // The others may share the fault, and so recover from it together.
 		return fault
-	} else if waited := s.Now().Sub(t.failedAt) - s.Slack; waited < giveUpAfter || lost && waited < giveUpAfter+lostSpread {
+	} else if waited := s.Now().Sub(t.failedAt) - s.slackFor(fault); waited < giveUpAfter || lost && waited < giveUpAfter+lostSpread {
 		return fault
 	}
 	if heir := s.Plan.Relief(address); heir != 0 {
@@ -282,6 +282,15 @@ func (s *Serving) check(address cluster.Address) error {
 		return nil // It is only a guess, and not worth being unfit for.
 	}
 	return fault
+}
+
+// slackFor returns how much longer a fault must last while stalls are common. Silence has outlasted them before it counts as one:
+// half the slack is at least a stall's length, and still brings the audio back within 5 s.
+func (s *Serving) slackFor(fault error) time.Duration {
+	if errors.Is(fault, errDeaf) {
+		return 0
+	}
+	return s.Slack
 }
 
 // lostWay finds a cut between one address and its phones. They may have lost their power instead, and only another
@@ -326,7 +335,7 @@ func (s *Serving) listen(address cluster.Address, t *tenure) {
 	switch length = min(length, s.Now().Sub(t.drawnAt)); {
 	case length < deafTime && t.heard && s.Now().Sub(t.drawnAt) > proofSpan:
 		t.refusals = 0
-	case ends < deafEnds || length < deafTime+s.Slack || s.ReachJudges(length):
+	case ends < deafEnds || length < deafTime+s.Slack/2 || s.ReachJudges(length):
 	case t.refusals < silentTries && !address.Fixed:
 		s.NoteFailure(address.IP, errDeaf)
 	default:

@@ -97,6 +97,22 @@ func TestAnAddressThatHasBeenServedSinceItsRefusalsIsGivenUpAgain(t *testing.T) 
 	}
 }
 
+func TestAPastStallPutsOffTheReliefOfBlockedAudioOnlyOnce(t *testing.T) {
+	var clock *looptest.Loop
+	var blockedAt time.Time
+	clock, refusals := serving(cluster.Address{}, ServingConfig{Service: drawn{}, Silence: func(netip.Addr) (time.Duration, int) {
+		return clock.Now().Sub(cmp.Or(blockedAt, clock.Now())), deafEnds
+	}}, func(e *part.Env) { e.Slack = 3 * time.Second })
+	clock.Advance(2 * proofSpan)
+	blockedAt = clock.Now()
+	if clock.Advance(3 * time.Second); len(*refusals) > 0 {
+		t.Error("it allowed for no stall")
+	}
+	if clock.Advance(1700 * time.Millisecond); len(*refusals) == 0 {
+		t.Error("it keeps the address")
+	}
+}
+
 // denied is a Service whose hook fails.
 type denied struct{ drawn }
 

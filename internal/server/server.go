@@ -123,7 +123,10 @@ func New(cfg Config, view *cluster.View) *Server {
 		s.copies.Check()
 	})
 	loop.Every(cfg.Loop, dispatch.SweepEvery, s.queues.Sweep)
-	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
+	loop.Every(cfg.Loop, admission.TickEvery, func() {
+		s.admission.SetServers(len(s.env.View.Servers))
+		s.admission.Tick(cfg.Loop.Now())
+	})
 	return s
 }
 

@@ -192,6 +192,13 @@ func (q *Queue) SetSwamped(swamped bool, now time.Time) {
 	q.change(now, func() { q.swamped = swamped })
 }
 
+// SetServers says how many share the ledger.
+func (q *Queue) SetServers(n int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.window.ration.servers = n
+}
+
 // Tick refuses the calls that have waited too long.
 func (q *Queue) Tick(now time.Time) { q.change(now, func() {}) }
 
@@ -235,7 +242,7 @@ func (q *Queue) tick(now time.Time) {
 	}
 	waited := now.Sub(q.tenants.oldest(now))
 	burst := q.tenants.waiting <= burstSize && waited <= burstTime && now.Sub(q.overloadedAt) > relapseTime
-	if q.growing >= growingTicks && waited > standingWait && !burst {
+	if waited > standingWait && (q.growing >= growingTicks && !burst || q.window.rationed()) {
 		q.overloaded, q.refusedAt = true, now
 	} else if now.Sub(q.refusedAt) > calmTime {
 		q.overloaded = false
@@ -249,7 +256,11 @@ func (q *Queue) tick(now time.Time) {
 }
 
 func (q *Queue) expire(now time.Time) {
-	for _, call := range q.tenants.remove(func(call Call) bool { return now.Sub(call.At) > longestWait }) {
+	longest := longestWait
+	if q.window.rationed() {
+		longest = rationedWait
+	}
+	for _, call := range q.tenants.remove(func(call Call) bool { return now.Sub(call.At) > longest }) {
 		q.refuse(call, now)
 	}
 }

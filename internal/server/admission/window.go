@@ -20,8 +20,9 @@ const (
 
 // window bounds the calls that are in set-up.
 type window struct {
-	size  int
-	since map[ident.CallID]time.Time // When each entered.
+	size   int
+	ration ration
+	since  map[ident.CallID]time.Time // When each entered.
 
 	// Since the last adjust: whether a call found it full, how many set-ups have finished, and their time together.
 	filled   bool
@@ -40,8 +41,11 @@ func newWindow() window {
 func (w *window) hasRoom() bool {
 	room := len(w.since) < w.size
 	w.filled = w.filled || !room
-	return room
+	return room && w.ration.allows(len(w.since))
 }
+
+// rationed reports whether the ledger's slowness is what keeps calls waiting.
+func (w *window) rationed() bool { return w.ration.size > 0 && w.ration.size < w.size }
 
 func (w *window) enter(id ident.CallID, now time.Time) { w.since[id] = now }
 
@@ -57,6 +61,9 @@ func (w *window) leave(id ident.CallID, now time.Time) {
 func (w *window) adjust(now time.Time, overloaded bool) {
 	// Their owner has refused them by now, or was lost.
 	maps.DeleteFunc(w.since, func(_ ident.CallID, since time.Time) bool { return now.Sub(since) > Patience+time.Second })
+	if w.finished > 0 {
+		w.ration.adjust(now, w.took/time.Duration(w.finished), len(w.since)+w.finished)
+	}
 	if w.filled && w.finished > 0 {
 		target, mean := min(w.quickest[0], w.quickest[1])+queueing, w.took/time.Duration(w.finished)
 		if mean <= target {

@@ -14,8 +14,9 @@ import (
 
 const (
 	// gatherTime lets one message carry the news of many calls.
-	gatherTime   = 2 * time.Millisecond
-	callsPerNews = 200
+	gatherTime = 2 * time.Millisecond
+	// fullNews is about the bytes at which it leaves at once.
+	fullNews = 64 << 10
 	// recentFor outlasts a takeover, and the repeats of a NOTIFY that the lost server had under way.
 	recentFor = 15 * time.Second
 	// betweenOwners is how long a search waits for the next owner of a ringing call.
@@ -43,6 +44,7 @@ type feed struct {
 	to      ident.Incarnation
 	tenants map[string]struct{}
 	next    news
+	size    int // Of the calls in next.
 	due     bool
 }
 
@@ -100,11 +102,22 @@ func (f *feed) wants(d Dialog) bool {
 }
 
 func (p *publisher) add(f *feed, call Call) {
-	if f.next.Calls = append(f.next.Calls, level.Trim(p.level, call)); len(f.next.Calls) >= callsPerNews {
+	f.next.Calls = append(f.next.Calls, level.Trim(p.level, call))
+	if f.size += call.size(); f.size >= fullNews {
 		p.flush(f)
 	} else {
 		p.flushSoon(f)
 	}
+}
+
+// size estimates its bytes in a message. A call that rings a group has a dialog for each phone.
+func (c Call) size() int {
+	const fixed = 128
+	size := fixed
+	for _, d := range c.Dialogs {
+		size += fixed + len(d.CallID) + len(d.PhoneTag) + len(d.Caller) + len(d.CallerName) + len(d.Groups)
+	}
+	return size
 }
 
 func (p *publisher) mailboxChanged(mailbox Phone) {
@@ -131,7 +144,7 @@ func (p *publisher) flushSoon(f *feed) {
 func (p *publisher) flush(f *feed) {
 	sent := f.next
 	sent.Seq++
-	f.next, f.due = news{Session: sent.Session, Seq: sent.Seq, Tenants: sent.Tenants}, false
+	f.next, f.size, f.due = news{Session: sent.Session, Seq: sent.Seq, Tenants: sent.Tenants}, 0, false
 	p.send(f.to, Message{News: &sent})
 }
 

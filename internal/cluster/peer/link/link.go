@@ -33,8 +33,9 @@ import (
 const (
 	// maxQueued bounds what waits for one peer, as peer.Message.Room says. The last server's share of a whole provider's
 	// calls fits.
-	maxQueued  = 1 << 16
-	maxFrame   = 1 << 18
+	maxQueued = 1 << 16
+	// maxFrame has room for the largest call, which a message may carry whole.
+	maxFrame   = 4 << 20
 	usualFrame = 4 << 10
 	// recordSize is TLS's. A buffer of more than maxSpare is not kept for the next write.
 	recordSize = 16 << 10
@@ -247,7 +248,12 @@ func (o *outbox) add(message peer.Message) bool {
 		}
 		return false
 	}
-	o.frames, o.count = appendFrame(o.frames, message), o.count+1
+	frames := appendFrame(o.frames, message)
+	if size := len(frames) - len(o.frames); size > maxFrame { // The receiver would hang up, and so lose what follows it too.
+		o.link.cfg.Log.Error("a message is too large for another server", "to", o.to.Name, "bytes", size, "limit", maxFrame)
+		return false
+	}
+	o.frames, o.count = frames, o.count+1
 	o.flush()
 	return true
 }

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/cluster/peer/link"
+	"stayline/internal/sip"
 )
 
 type switchGate struct {
@@ -127,6 +128,18 @@ func TestAFullLinkReportsWhatItDroppedAsAGap(t *testing.T) {
 			t.Fatal("no gap was reported")
 		}
 	}
+}
+
+func TestALargeMessageCostsNoOtherItsPlace(t *testing.T) {
+	secret := keys.NewSecret()
+	one, two := cluster.Server{Incarnation: 1, Endpoint: endpoint(t)}, cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}
+	receiver := start(t, secret, two)
+	sender := start(t, secret, one, two)
+	for ticket, size := range []int{2 << 20, 8 << 20, 1} {
+		sender.Send(2, peer.Message{ToHolder: &peer.ToHolder{Ticket: uint64(ticket), Send: &sip.Packet{Data: make([]byte, size)}}})
+	}
+	receiver.expect(t, 0)
+	receiver.expect(t, 2)
 }
 
 func TestOnlyTheNamedIncarnationOfTheSameClusterIsReached(t *testing.T) {

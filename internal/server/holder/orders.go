@@ -11,6 +11,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/server/part"
 	"stayline/internal/sip"
+	"stayline/internal/sip/recent"
 )
 
 const (
@@ -54,7 +55,8 @@ type Orders struct {
 	OrdersConfig
 
 	// parked orders wait, oldest first, for an address that is between holders. When it is full, new ones are dropped.
-	parked []parkedOrder
+	parked   []parkedOrder
+	promises *recent.Map[promise, netip.AddrPort]
 }
 
 type parkedOrder struct {
@@ -63,7 +65,9 @@ type parkedOrder struct {
 }
 
 // NewOrders returns Orders with none waiting.
-func NewOrders(cfg OrdersConfig) *Orders { return &Orders{OrdersConfig: cfg} }
+func NewOrders(cfg OrdersConfig) *Orders {
+	return &Orders{OrdersConfig: cfg, promises: recent.New[promise, netip.AddrPort](keptPromises)}
+}
 
 // Submit carries out an order, passes it to the address's holder, or keeps it until there is one.
 func (o *Orders) Submit(order peer.ToHolder) {
@@ -164,7 +168,7 @@ func (o *Orders) obey(order peer.ToHolder) {
 			o.confirm(order, err)
 		}
 	case order.Allocate != nil:
-		anchor, err := o.allocate(order)
+		anchor, err := o.allocateOnce(order)
 		o.answer(order, anchor, err)
 	case order.Stay > 0:
 		o.Mover.stay(order.IP, order.Stay)

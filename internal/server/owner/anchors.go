@@ -21,6 +21,8 @@ const (
 	answerTime      = 300 * time.Millisecond
 	allocationTries = 10
 	askTries        = 3
+	// After quickRepeats of an Install its holder is late rather than deaf, so the repeats slow down.
+	quickRepeats = 5
 )
 
 var errNoAnswer = errors.New("no holder answered")
@@ -38,6 +40,7 @@ type anchoring struct {
 	// moves wait for their turn to be told to the call.
 	moves     []call.Moved
 	reinstall loop.Timer
+	repeats   int // Of the unanswered Installs, since the last new one.
 }
 
 type anchor struct {
@@ -111,15 +114,27 @@ func (o *Owner) install(c *hosted, a *anchor) {
 	if a.ticket == 0 || a.addressEpoch != address.Epoch { // A slow holder's answer to an earlier copy counts.
 		o.tickets++
 		a.addressEpoch, a.ticket = address.Epoch, o.tickets
+		c.hurryRepeats()
 	}
 	spec := a.spec
 	o.Orders.Submit(o.order(c, address.IP, peer.ToHolder{Install: &spec, Ticket: a.ticket}))
 	if a.ticket != 0 && !c.reinstall.Running() {
-		c.reinstall.Start(o.Loop, answerTime, func() {
+		c.reinstall.Start(o.Loop, answerTime<<min(c.repeats/quickRepeats, 2), func() {
+			if c.repeats++; o.Outages.Suspended() {
+				c.repeats = 0
+			}
 			o.reinstall(c, func(a *anchor) bool { return a.ticket != 0 })
 			o.noteSlowMuting(c)
 		})
 	}
+}
+
+// hurryRepeats ends the backing off, for an order that is new.
+func (c *hosted) hurryRepeats() {
+	if c.repeats >= quickRepeats {
+		c.reinstall.Stop()
+	}
+	c.repeats = 0
 }
 
 // reinstall works on a copy of the list, which a local holder's refusal can change at once.

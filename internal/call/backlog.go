@@ -13,12 +13,25 @@ func (c *call) Acknowledge(env *Env, e Received) []Message {
 }
 
 func (c *call) Reauthenticate(env *Env, e Received) []Message {
+	return c.aheadOfStep(env, e, leg.Inbox.Reauthenticate)
+}
+
+func (c *call) Reassure(env *Env, e Received) []Message {
+	c.undo(env, e)
+	return c.aheadOfStep(env, e, leg.Inbox.Reassure)
+}
+
+// aheadOfStep lets a leg act on a message while the call waits for a save.
+func (c *call) aheadOfStep(env *Env, e Received, act func(leg.Inbox, leg.Received)) []Message {
 	l := c.legOf(e.Message)
 	if l == nil || l.State != leg.Up || c.unmade != nil || !c.referredAt.IsZero() { // Those steps may yet be undone.
 		return nil
 	}
 	s := c.newStep(env)
-	s.On(l).Inbox().Reauthenticate(leg.Received(e))
+	act(s.On(l).Inbox(), leg.Received(e))
+	if len(s.Messages) > 0 {
+		c.undoable = nil // It would forget what has now been sent.
+	}
 	return s.Messages
 }
 

@@ -96,6 +96,8 @@ type call struct {
 	departures  departures
 	unmade      *unmade
 	unpublished unpublished
+	// undoable moves to undone when it is used.
+	undoable, undone *undoable
 	// unsent are the messages of a revoked step that still hold.
 	unsent []Message
 }

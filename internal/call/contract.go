@@ -314,6 +314,12 @@ type Machine interface {
 	// Reauthenticate repeats a re-INVITE with credentials, if the message, which waits for its step, is a challenge to that.
 	// That needs no save either.
 	Reauthenticate(env *Env, message Received) []Message
+	// Reassure keeps an end from giving up a request that has long waited for its step, or for that step's save. A request
+	// that it refuses stays refused.
+	Reassure(env *Env, message Received) []Message
+	// Undone reports, once, that Reassure has taken the last step back, and how many messages that step had. They must not leave,
+	// and the call must be saved again.
+	Undone() (sends int, undone bool)
 	// Settled reports whether every end is in the call and none is about to leave it. No bill or transfer then depends on when
 	// the last step's messages leave, so the next step may come first.
 	Settled() bool

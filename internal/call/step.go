@@ -40,7 +40,7 @@ func (c *call) newStep(env *Env) *step {
 
 func (c *call) begin(env *Env, event Event) *step {
 	s := c.newStep(env)
-	c.unmade = nil
+	c.unmade, c.undoable = nil, nil
 	for _, l := range c.Legs {
 		l.Life.Sent(env.SentAt)
 	}
@@ -56,6 +56,7 @@ func (c *call) begin(env *Env, event Event) *step {
 // Step notes what the event says, and then does whatever the call's state calls for. Since the second part
 // looks only at the state, it is the same for a new owner as for the old.
 func (c *call) Step(env *Env, event Event) Effects {
+	before := c.beforeChange(env, event)
 	s := c.begin(env, event)
 	unbilled := s.findLeg((*leg.Leg).ListensUnbilled)
 	faults{s}.noteBegun(event)
@@ -133,6 +134,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	s.Script.take(s, event)
 	s.Recorders.take(s, event)
 	out := s.settle()
+	c.undoable = before.after(c, &out)
 	if unbilled != nil && unbilled.State == leg.Up && unbilled.Life.Confirmed() && s.Script == nil && showsAnswer(event) && !s.Grants() {
 		out.FirstAudio = true
 	}

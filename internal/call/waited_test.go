@@ -114,6 +114,27 @@ func TestAChallengeThatWaitsForItsStepIsAnsweredOnce(t *testing.T) {
 	expect(w, "the re-INVITEs", len(carrier.Requests(sipgo.INVITE))-before, 2)
 }
 
+func TestAReinviteIsNotRepeatedOnceItsEndHasForgottenIt(t *testing.T) {
+	w := newWorld(t, none, -1)
+	carrier := w.carrier("first")
+	a, b := w.connect(w.phone("100"), outside, carrier)
+	before := len(carrier.Requests(sipgo.INVITE))
+	carrier.Off = true
+	w.crash(gap)
+	w.wait(gap + 100*time.Millisecond)
+	carrier.Off, w.now = false, w.now.Add(40*time.Second)
+	w.feed(w.calls()[0], call.Tick{})
+	w.wait(5 * time.Second)
+	got := carrier.Requests(sipgo.INVITE)[before:]
+	if len(got) != 1 {
+		w.failf("it got %d re-INVITEs", len(got))
+	}
+	if uint16(got[0].CSeq().SeqNo) == 1 {
+		t.Error("it got a copy of the heir's first, 40 s after that")
+	}
+	w.talks(a, b)
+}
+
 func TestOwnerThatDiesAfterTheEndIsNoTakeover(t *testing.T) {
 	w := newWorld(t, none, -1)
 	desk := w.phone("100")

@@ -57,6 +57,8 @@ type Outgoing struct {
 	withAck bool
 	// paced says that it has waited for its carrier's turn, as its answer to a challenge then does too.
 	paced bool
+	// firstAt is when this owner first sent it under its present CSeq.
+	firstAt time.Time
 
 	// The rest is for a first INVITE, which is one with a URI.
 	URI   string `cbor:"5,keyasint,omitempty"`
@@ -170,7 +172,7 @@ func (o *Outgoing) open(s Side) {
 }
 
 func (o *Outgoing) start(s Side) {
-	o.Client = s.wire().begin(sipgo.INVITE, o.Seq)
+	o.Client, o.firstAt = s.wire().begin(sipgo.INVITE, o.Seq), time.Time{}
 	o.send(s)
 }
 
@@ -184,11 +186,21 @@ func (o *Outgoing) startInTurn(s Side) {
 		o.start(s)
 		return
 	}
-	o.Client = s.wire().begin(sipgo.INVITE, o.Seq)
+	o.Client, o.firstAt = s.wire().begin(sipgo.INVITE, o.Seq), time.Time{}
 	o.Next, o.Interval, o.Expires = turn, o.Interval/2, turn.Add(txn.Timeout)
 }
 
-func (o *Outgoing) send(s Side) { s.wire().sendCopy(o.dialog(s.Leg), o.request(s)) }
+func (o *Outgoing) send(s Side) {
+	if o.firstAt = cmp.Or(o.firstAt, s.Now); !o.forgotten(s) {
+		s.wire().sendCopy(o.dialog(s.Leg), o.request(s))
+	}
+}
+
+// forgotten reports whether faults have prolonged a re-INVITE past the time for which its end keeps the transaction, so that
+// a copy would be a new request with a used CSeq.
+func (o *Outgoing) forgotten(s Side) bool {
+	return s.State == Up && !o.first() && !o.replacing() && !o.firstAt.IsZero() && s.Now.Sub(o.firstAt) >= txn.Timeout
+}
 
 func (o *Outgoing) request(s Side) dialog.Request {
 	supported := "timer, replaces"
@@ -429,6 +441,12 @@ func (o *Outgoing) tick(s Side) {
 	}
 	switch action {
 	case txn.Resend:
+		if o.forgotten(s) && o.Expires.Sub(s.Now) > txn.Timeout-2*txn.T2 { // It goes again under a new number, unless the end has had its tries.
+			o.forget(s.Leg)
+			s.Ack.Repeat = true
+			s.offers().want(0)
+			return
+		}
 		if s.State == Up && s.offers().outdated() && o.Interval > silentCopies {
 			o.Interval, o.Next = silentCopies, s.Now.Add(silentCopies)
 		}

@@ -15,37 +15,54 @@ const (
 	backlogTime = 5 * time.Second
 	// ackPatience is how long a 200 may wait for its step.
 	ackPatience = 10 * time.Second
+	// requestPatience is how long a request may go without a response. On UDP four of its copies pass that age in time.
+	requestPatience = 26 * time.Second
 )
 
-// AcknowledgeOverdue must be called often. It sends the ACKs and the answers to challenges that a slow store holds up, and that
-// need no save.
+// AcknowledgeOverdue must be called often. It sends what a slow store holds up for ends, and what needs no save.
 func (o *Owner) AcknowledgeOverdue() {
 	if o.Outages.Suspended() {
 		return
 	}
-	due := o.Now().Add(-ackPatience)
 	var waiting []*hosted
 	for _, c := range o.calls {
-		if c.busy && len(c.queue) > 0 && c.admitted() && !c.broken {
+		if c.busy && c.admitted() && !c.broken {
 			waiting = append(waiting, c)
 		}
 	}
 	slices.SortFunc(waiting, byID)
+	now := o.Now()
 	for _, c := range waiting {
-		for _, event := range c.queue {
-			received, is := event.(call.Received)
-			if is && c.heir == 0 && c.joining == nil && !c.unstarted() {
-				for _, message := range c.machine.Reauthenticate(o.env(c), received) {
-					o.sendToEnd(c, message)
-				}
-			}
-			if is && received.At.After(c.acknowledged) && !received.At.After(due) {
-				for _, ack := range c.machine.Acknowledge(o.env(c), received) {
-					o.send(c, ack)
-				}
+		for i, event := range append([]call.Event{c.progress.last}, c.queue...) {
+			if received, is := event.(call.Received); is {
+				o.answerMeanwhile(c, received, i == 0, now)
 			}
 		}
-		c.acknowledged = due
+		c.acknowledged = now
+	}
+}
+
+// answerMeanwhile is for a message that waits for its step, or whose step waits for its save.
+func (o *Owner) answerMeanwhile(c *hosted, received call.Received, stepped bool, now time.Time) {
+	ranOut := func(patience time.Duration) bool {
+		due := received.At.Add(patience)
+		return due.After(c.acknowledged) && !due.After(now)
+	}
+	mayChange := c.heir == 0 && c.joining == nil && !c.unstarted() // Else its stored value is in use.
+	if !stepped && mayChange {
+		for _, message := range c.machine.Reauthenticate(o.env(c), received) {
+			o.sendToEnd(c, message)
+		}
+	}
+	var answers []call.Message
+	if !stepped && ranOut(ackPatience) {
+		answers = c.machine.Acknowledge(o.env(c), received)
+	}
+	if mayChange && ranOut(requestPatience) {
+		answers = append(answers, c.machine.Reassure(o.env(c), received)...)
+	}
+	for _, answer := range answers {
+		o.send(c, answer)
 	}
 }
 

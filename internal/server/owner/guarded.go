@@ -72,6 +72,15 @@ func (g *guarded) Reauthenticate(env *call.Env, message call.Received) []call.Me
 	return get(g, func() []call.Message { return g.machine.Reauthenticate(env, message) })
 }
 
+func (g *guarded) Reassure(env *call.Env, message call.Received) []call.Message {
+	return get(g, func() []call.Message { return g.machine.Reassure(env, message) })
+}
+
+func (g *guarded) Undone() (sends int, undone bool) {
+	g.try(func() { sends, undone = g.machine.Undone() })
+	return sends, undone
+}
+
 func (g *guarded) Claims(message sipgo.Message) bool {
 	return get(g, func() bool { return g.machine.Claims(message) })
 }

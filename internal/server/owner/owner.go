@@ -135,7 +135,7 @@ type hosted struct {
 	ordered   []awaitedOrder // ordered.go
 
 	background *step // Being saved, while the call goes on.
-	// acknowledged is the arrival up to which AcknowledgeOverdue has seen the queue.
+	// acknowledged is when AcknowledgeOverdue last saw the queue.
 	acknowledged time.Time
 
 	admitting // admitting.go

@@ -11,7 +11,8 @@ import (
 type progress struct {
 	takenUntil time.Time // The call has had all events that came before it.
 	batchAt    time.Time
-	batchLeft  int // How many of the events that waited at batchAt still do.
+	batchLeft  int        // How many of the events that waited at batchAt still do.
+	last       call.Event // That of the last step.
 }
 
 // take notes that the call gets an event while others wait. It returns at most how long those have.
@@ -26,6 +27,7 @@ func (b *progress) take(event call.Event, waiting int, now time.Time) time.Durat
 	} else if b.batchLeft == 0 {
 		b.batchAt, b.batchLeft = now, waiting
 	}
+	b.last = event
 	return now.Sub(b.takenUntil)
 }
 

@@ -52,7 +52,7 @@ func (o *Owner) idle(c *hosted) bool { return o.runs(c) && !c.busy && !o.Outages
 func (c *hosted) begin(env *call.Env) call.Event {
 	event := c.queue[0]
 	c.queue, c.busy = slices.Delete(c.queue, 0, 1), true
-	env.Backlog = c.progress.take(event, len(c.queue), env.Now)
+	env.Backlog = max(env.Backlog, c.progress.take(event, len(c.queue), env.Now))
 	if _, tick := event.(call.Tick); tick && len(c.queue) > 0 {
 		if _, message := c.queue[0].(call.Received); message {
 			return c.begin(env)
@@ -109,7 +109,7 @@ func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 func (o *Owner) env(c *hosted) *call.Env {
 	return &call.Env{
 		Now: o.Now(), Node: o.Name, Self: o.Self, View: o.viewFor(c), Directory: o.Directory(), Rand: o.Rand, CallKey: o.CallKey,
-		Home: o.home(), TLSPort: o.TLSPort, Trunks: o.Trunks, SentAt: c.sentAt,
+		Home: o.home(), TLSPort: o.TLSPort, Trunks: o.Trunks, SentAt: c.sentAt, Backlog: o.lag(),
 	}
 }
 
@@ -135,7 +135,7 @@ type step struct {
 
 // apply is the one place that holds to "store first, then send".
 func (o *Owner) apply(st step) {
-	if o.halt(st) {
+	if o.Loop.Progress(); o.halt(st) {
 		return
 	}
 	if st.effects.FirstAudio && st.effects.Notes == nil { // A recording that begins now is stored first.

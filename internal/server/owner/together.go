@@ -47,20 +47,18 @@ func (o *Owner) stepTogether() {
 func (o *Owner) stepEach(calls []*hosted) int {
 	steps := o.together[:0]
 	shared := &sharedPorts{Trunks: o.Trunks, random: o.Rand}
-	random, lag := rand.New(shared), o.lag()
+	random := rand.New(shared)
 	for _, c := range calls {
 		if o.idle(c) && len(c.queue) > 0 && !c.broken {
 			c.hurryAnswer()
 			next := pendingStep{step: step{call: c}, env: o.env(c)}
 			next.env.Rand, next.env.Trunks = random, shared
 			next.event = c.begin(next.env)
-			next.env.Backlog = max(next.env.Backlog, lag)
 			steps = append(steps, next)
 		}
 	}
 	o.Loop.Each(len(steps), func(i int) { steps[i].step = o.step(steps[i].call, steps[i].env, steps[i].event) })
 	for i := range steps {
-		o.Loop.Progress()
 		o.apply(steps[i].step)
 	}
 	clear(steps)

@@ -135,6 +135,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 
 - [billed-length](billed-length.md): One rule for the billed length around a fault.
 - [bills-from-evidence](bills-from-evidence.md): Computing a bill and its doubt from the evidence alone.
+- [bills-as-intervals](bills-as-intervals.md): Why a leg lasts until its end has our BYE, and how a heartbeat vouches for every end.
 - [stalled-connections](stalled-connections.md): Knowing that a BYE waited in its connection.
 - [reported-loss](reported-loss.md): Recording the loss that a phone reports in RTCP.
 - [record-archive](record-archive.md): Moving records from the store to the members' disks exactly once.

@@ -210,9 +210,10 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.Presence().insist()
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
+	case r.Method == sipgo.BYE && res.StatusCode != sipgo.StatusCallTransactionDoesNotExists:
+		s.Life.RefusedBye(s.Arrived)
 	case r.Method == sipgo.BYE:
-		s.Life.Disowned(s.Arrived)
-		if r.early && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists {
+		if s.Life.Disowned(s.Arrived); r.early {
 			// The 200 may yet begin its dialog. So that is repeated, and another BYE follows the ACK.
 			if s.NeedsBye = true; s.In.first() {
 				s.In.AckInDoubt = false

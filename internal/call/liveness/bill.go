@@ -60,49 +60,50 @@ func (e *Evidence) Bill() Bill {
 		if !e.Back().After(e.Answer.Given) {
 			b.End.Latest = b.Start.At
 		}
+		return b
 	}
-	// A callee's 200 may have been any of its first three copies. A start between those is right to Precision for each.
-	if between := b; e.Answer.Delay > Precision && e.Answer.Delay < thirdCopy+closeEnough {
-		if between.Start.At = b.Start.Earliest.Add(Precision - closeEnough); between.Doubt() == 0 {
-			return between
-		}
+	switch {
+	case b.End.At.Before(b.End.Latest) && !e.silentBye().At.IsZero(): // Its copies have given the likeliest time.
+		return b
+	case b.End.Earliest.After(txn.Latest(e.shown(), e.echo(), e.handedAt)): // Unlike a planned move, a fault has no exact date.
+		return b.centred(Precision-datingError, e.Answer.Delay)
 	}
-	return b
+	return b.centred(presumedFreely, e.Answer.Delay)
 }
 
+// centred returns a bill between the bounds that is right to Precision for both, if there is one that needs no more than the
+// given time of what is unproved. It moves the end first, and the start by at most the given delay.
+func (b Bill) centred(unproved, delay time.Duration) Bill {
+	lacks := b.End.Latest.Sub(b.Start.Earliest) - b.Length() - (Precision - closeEnough)
+	longer, atEnd := b, min(lacks, b.End.Latest.Sub(b.End.At))
+	longer.Start.At, longer.End.At = b.Start.At.Add(atEnd-lacks), b.End.At.Add(atEnd)
+	if b.Doubt() == 0 || lacks <= 0 || lacks-atEnd > delay || longer.Length()-b.End.Earliest.Sub(b.Start.Latest) > unproved {
+		return b
+	}
+	return longer
+}
+
+// end returns from the last proof that the end was there to the first that it had gone.
 func (e *Evidence) end() Moment {
 	if sent := e.silentBye(); !sent.At.IsZero() {
 		return sent.Sooner(Exactly(e.GoneBy))
 	}
-	m := Moment{Earliest: e.proved(), At: e.Known(), Latest: e.GoneBy}
-	switch sign := txn.Latest(m.Earliest, e.echo()); {
-	case e.found(saidBye):
-	case e.Silence == Unwatched: // It may as well have gone before a fault as in it.
-		m.At = sign
-	case e.Silence == Pulsed: // Or since its last pulse, which is not stored. The middle halves the error.
-		m.At = txn.Latest(sign, m.At.Add(-probeOften/2))
+	m := Moment{Earliest: txn.Latest(e.proved(), e.echo()), At: e.Known(), Latest: e.GoneBy}
+	switch {
+	case e.found(saidBye): // So it did not go without a word before the fault.
+		m.Earliest = m.At
+	case e.Silence != NotSilent: // It may as well have, and has only its signs.
+		m.At = m.Earliest
 	}
 	if e.GoneBy.Sub(m.At) < closeEnough {
 		m.At = e.GoneBy
 	}
-	if raise(&m.Earliest, e.echo()); e.found(untold) && !e.found(saidBye) && e.bye.disownedAt.IsZero() {
+	if e.untold {
 		m.Latest = m.Latest.Add(txn.Timeout)
-	}
-	if e.found(saidBye) { // Else it may have gone without a word.
-		raise(&m.Earliest, e.presumed())
 	}
 	// An end that has never paused left when an anchor that was listening had its last packet, unless that was for a hold.
 	if stop := e.witnessedStop(); !stop.IsZero() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(txn.Earliest(stop, e.audio.latest.last)) && e.mayHaveHungUp(stop) {
 		lower(&m.Latest, txn.Latest(stop.Add(lastPacketError), m.At))
-	}
-	// Unlike a fault, a planned move has an exact date. So an end between that and a BYE which it held up can be right to Precision for both.
-	if a, between := e.bye.first(), m.Latest.Add(closeEnough-Precision); a != nil && a.Stream && !e.handedAt.IsZero() && a.After.From.Equal(e.handedAt) &&
-		e.Touch() == InTouch && m.Latest.Sub(m.At) > Precision && between.Sub(m.Earliest) <= presumedFreely {
-		m.At = between
-	}
-	// Our BYE or its answer was lost or held up. The middle halves the error.
-	if gap := m.Latest.Sub(m.Earliest); txn.Due(e.ToldAt, m.Earliest) && !e.found(saidBye) && gap > 0 && gap < 2*Precision {
-		m.At = m.Earliest.Add(gap / 2)
 	}
 	lower(&m.Earliest, m.At)
 	return m

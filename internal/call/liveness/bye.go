@@ -76,8 +76,6 @@ type bye struct {
 	disownedAt time.Time
 	// missedAt is when it last answered a pulse with 481. Unlike the others, it rises.
 	missedAt time.Time
-	// overtook is when a pulse left whose answer the BYE came before.
-	overtook time.Time
 	// stalledAt is when a probe was made that had no response until the end left. Its connection may have stalled.
 	stalledAt time.Time
 	// unwatched says that nothing would have shown a stall of its connection that fell between two keep-alives.
@@ -131,6 +129,17 @@ func (e *Evidence) hungUpAt() time.Time {
 		return e.bye.datedByCopies()
 	case e.denied(a) && !a.Late && !a.Stream && a.At.Sub(e.Seen) < fourthCopy:
 		return a.At.Add(-2 * txn.T1) // It is the second copy or the third. The middle halves the error.
+	}
+	return time.Time{}
+}
+
+// heldUpAt returns when a request left whose response came late and just ahead of a BYE, or is overdue. It is zero if there is none.
+func (w *Watch) heldUpAt(a *Arrival) time.Time {
+	if held := w.probes.heldBack; a.At.Sub(held.To).Abs() < tryingTime {
+		return held.From
+	}
+	if left := w.pulse.pending.Earliest(); txn.Due(left, a.At.Add(-tryingTime)) {
+		return left
 	}
 	return time.Time{}
 }

@@ -54,8 +54,9 @@ func (w *Watch) Probed(seq uint32, echo Echo, due bool, came wiretime.Time) (rei
 		b.advance(clearing)
 	case b != nil:
 	case echo == Unknown || echo == Unreached:
-		if w.Insist(); seq == w.pulse.seq {
-			w.miss(came)
+		if w.Insist(); seq == w.pulse.seq { // An end that stays must not get a re-INVITE for each pulse.
+			w.pulse.fail()
+			raise(&w.bye.missedAt, came.Earliest())
 		}
 		return true
 	case there || echo == Accepted && (w.Touch() == InTouch || w.Touch() == Interrupted && !w.Missing() && !due), spared && !q.at.Before(copiesOver):

@@ -44,6 +44,7 @@ type Evidence struct {
 	ToldAt time.Time `level:"5"`
 	// GoneBy is when the end first showed that its dialog was over, or was given up. ToldAt stands in for that meanwhile.
 	GoneBy time.Time
+	untold bool // It was given up without having accepted our BYE, and so may have stayed past GoneBy.
 	// Rerouted says that its service address is gone. An end that sends everything to its outbound proxy, whatever
 	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
 	Rerouted bool
@@ -95,8 +96,6 @@ const (
 	saidBye
 	// wordless says that it sent no BYE, though one would have come after any fault. So the lack of one shows nothing.
 	wordless
-	// untold says that it was given up while our BYE had no answer. It may yet get that.
-	untold
 )
 
 func (e *Evidence) found(f finding) bool { return e.findings&f != 0 }

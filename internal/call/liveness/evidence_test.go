@@ -148,10 +148,10 @@ func TestTrueLengthIsWithinTheDoubtAndNoBillIsTooLong(t *testing.T) {
 func TestHeirGivesTheBillThatTheOwnerWouldHave(t *testing.T) {
 	eachHistory(t, func(seed uint64, _ *rand.Rand, h history) {
 		s := story{Watch: h.told(h.facts, func(*Watch) {})}
-		want := s.Bill()
+		want := Bill{s.start(), s.end()}
 		s.inherit()
 		s.ExpectAudio(h.sends, start)
-		if got := s.Bill(); (got.Length()-want.Length()).Abs() > time.Millisecond || got.Doubt() < want.Doubt()-time.Millisecond {
+		if got := (Bill{s.start(), s.end()}); (got.Length()-want.Length()).Abs() > time.Millisecond || got.Doubt() < want.Doubt()-time.Millisecond {
 			t.Errorf("seed %d: %v with a doubt of %v, not %v with %v", seed, got.Length(), got.Doubt(), want.Length(), want.Doubt())
 		}
 	})

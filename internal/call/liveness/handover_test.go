@@ -44,7 +44,7 @@ func TestASilentEndsByeThatAPlannedMoveHeldUpBrieflyLeavesNoDoubt(t *testing.T) 
 	for name, c := range map[string]struct {
 		bye            float64
 		planned, exact bool
-	}{"brief": {11.3, true, true}, "long": {12.5, true, false}, "a fault, whose date is a guess": {11.3, false, false}} {
+	}{"brief": {11.5, true, true}, "long": {12.5, true, false}, "a fault, whose date is a guess": {11.5, false, false}} {
 		s := &story{Watch: new(NewWatch(start))}
 		s.CalleeAnswered(start)
 		move := Outage{at(10), at(10.5)}

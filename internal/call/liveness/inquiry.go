@@ -55,8 +55,8 @@ type inquiry struct {
 	ignoresOptions bool
 	// spoke says that the end, or a proxy for it, has said anything since it left.
 	spoke bool
-	// parting is the last that it said of its dialog.
-	parting parting
+	// disowned says that it knew no dialog while it was in touch, so that any fault came after it had gone.
+	disowned bool
 	// cleared says that it may have accepted the BYE of an owner that was lost, and then sends none.
 	cleared bool
 	// sentAt is when the last request left.
@@ -72,23 +72,7 @@ type inquiry struct {
 	copyDue time.Time // Until when its BYE is left unanswered, to draw a copy.
 }
 
-type parting uint8
-
-const (
-	unsaid   parting = iota
-	accepted         // It has accepted our BYE.
-	disowned         // It knew no dialog while it was in touch, so any fault came after it had gone.
-)
-
 func (q *inquiry) gone() bool { return q != nil && q.stage >= denied }
-
-// waits reports whether a BYE that came by the given time may yet be read, and if so sets byeDue.
-func (q *inquiry) waits(due, now time.Time) bool {
-	if due = txn.Latest(due, q.readBy); now.Before(due) {
-		q.byeDue = due
-	}
-	return now.Before(due)
-}
 
 func (q *inquiry) advance(to stage) {
 	if to > q.stage {
@@ -99,15 +83,16 @@ func (q *inquiry) advance(to stage) {
 // goneBy takes a time at which the end's dialog was over. The first replaces the time that stood in for it, unless a round trip
 // explains the difference.
 func (w *Watch) goneBy(at time.Time) {
-	if !w.inquiry.gone() && at.Sub(w.ToldAt) > answerTrip {
+	if (!w.inquiry.gone() || w.untold) && at.Sub(w.ToldAt) > answerTrip {
 		w.GoneBy = at
 	}
+	w.untold = false
 	lower(&w.GoneBy, at)
 }
 
 // part notes that the dialog is over at the end's side.
-func (q *inquiry) part(how parting, next stage) {
-	q.over, q.spoke, q.parting = true, true, max(q.parting, how)
+func (q *inquiry) part(next stage) {
+	q.over, q.spoke = true, true
 	q.advance(next)
 }
 
@@ -135,17 +120,14 @@ func (w *Watch) HoldsBye() bool { return w.inquiry != nil && w.inquiry.stage == 
 // HungUp takes the end's BYE, after Leave.
 func (w *Watch) HungUp(a Arrival, now time.Time) {
 	if q := w.inquiry; q != nil {
-		if held := w.probes.heldBack; a.At.Sub(held.To).Abs() < tryingTime {
-			lower(&w.bye.stalledAt, held.From)
-		}
+		lower(&w.bye.stalledAt, w.heldUpAt(&a))
 		if w.bye.first() == nil {
 			w.bye.unwatched = w.audio.absent() && a.At.Sub(txn.Latest(w.Seen, w.probes.last.at, w.probes.repliedAt)) > Precision
 		}
 		w.goneBy(a.At)
-		w.overtake(&a)
 		w.addBye(a, now)
 		w.findings |= saidBye
-		q.part(unsaid, gone)
+		q.part(gone)
 		q.copyDue = w.copyDue()
 	}
 }
@@ -194,65 +176,51 @@ func (w *Watch) awaitsCopy(now time.Time) bool {
 	return w.DrawsCopy()
 }
 
-// awaitsCrossingBye takes the 200 to our BYE for proof once the end's own would have come. An end accepts a BYE for a
-// dialog that it is ending itself (RFC 5407 §3.2.1), and some do so for any.
-func (w *Watch) awaitsCrossingBye(now time.Time, ways Ways) bool {
-	q, due, mayCome := w.inquiry, w.Back().Add(twoCopies), ways.Direct && !w.Rerouted
-	if w.Back().Sub(w.lost().at) < txn.T2 { // Its timer has not backed off yet.
-		due = w.Back().Add(byeCopies)
-	}
-	switch stop := w.lastStop(); {
-	case !w.Vouched || w.found(saidBye) || w.EchoesAny(ByBye):
-	case w.ToldAt.Sub(w.Known()) < txn.T1:
-		w.acceptBye()
-	case mayCome && q.waits(due, now):
-		return true
-	case !stop.IsZero() && (!mayCome || due.Sub(stop) >= txn.Timeout): // It has either muted or gone.
-		w.findings |= pauses
-	default:
-		w.acceptBye()
-	}
-	w.Vouched = false
-	return false
-}
-
-// awaitsBye puts a presumption to the test. An end that hung up in a fault still repeats its BYE after it, over UDP or on
-// a connection that has lasted. So one that knows no dialog and sends none had gone before, without a word.
+// awaitsBye reports whether the bill must wait for a BYE of the end's, and otherwise concludes what the lack of one shows. An end
+// that hung up unheard still repeats its BYE, over UDP or on a connection that has lasted. Until that would have come,
+//
+//   - its 200 to our BYE and its ACK for a late re-INVITE prove nothing, since it gives both as it hangs up (RFC 5407 §3.2.1);
+//   - it may as well have gone without a word before the fault as have hung up in that;
+//   - a stop of its audio may turn out to have been a mute.
 func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
-	q, lost := w.inquiry, w.lost()
-	if q.byeDue = (time.Time{}); !lost.presumed || !ways.Direct || q.stage != gone || !q.spoke || w.found(saidBye) || q.cleared || w.Rerouted {
+	q, lost, stop := w.inquiry, w.lost(), w.lastStop()
+	if q.stage != gone || w.found(saidBye) {
 		return false
 	}
-	due := txn.Latest(w.Back(), w.GoneBy).Add(twoCopies)
-	testable := (lost.at.Before(w.GoneBy) || q.parting == disowned) && due.Sub(lost.at) < txn.Timeout
+	from, asked := txn.Latest(w.Back(), w.Reinvited, w.bye.disownedAt), txn.Earliest(w.Reinvited, w.GoneBy)
+	mayCome := ways.Direct && !w.Rerouted
+	repeated := func(sent time.Time) bool { return mayCome && from.Add(twoCopies).Sub(sent) < txn.Timeout }
+	vouched := w.Vouched && !w.EchoesAny(ByBye)
+	crossing := vouched && w.ToldAt.Sub(w.Known()) >= txn.T1
+	reinvited := !w.Reinvited.IsZero() && repeated(asked) && asked.Sub(w.Known()) >= txn.T1
+	unheard := lost.presumed && q.spoke && !w.Vouched
+	presumed := unheard && !q.cleared && lost.at.Sub(txn.Latest(w.proved(), w.echo())) >= presumedFreely
+	testable := repeated(lost.at) && (lost.at.Before(w.GoneBy) || q.disowned)
+	muted := unheard && !stop.IsZero() && txn.Earliest(w.Back(), w.GoneBy).Sub(stop) > Precision && w.audio.witnessedStop()
+
+	var due time.Time
 	switch {
-	case !testable && w.Silence != Unwatched || lost.at.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
-	case q.waits(due, now), !testable:
-	case w.Silence != Pulsed:
+	case reinvited, presumed && (testable || w.Silence == Unwatched), crossing && w.Back().Sub(lost.at) >= txn.T2:
+		due = from.Add(twoCopies)
+	case crossing, muted:
+		due = w.Back().Add(byeCopies)
+	}
+	if !due.IsZero() && mayCome && now.Before(txn.Latest(due, q.readBy)) {
+		q.byeDue = txn.Latest(due, q.readBy)
+		return true
+	}
+	switch {
+	case crossing && !stop.IsZero() && !repeated(stop): // It has either muted or gone.
+		w.findings |= pauses
+	case vouched:
+		w.acceptBye()
+	case presumed && testable:
 		w.findings |= wordless
 	}
-	return !q.byeDue.IsZero()
-}
-
-// awaitsByeAfterReinvite makes the end's last re-INVITE a proof, once it is clear that no BYE went before that.
-func (w *Watch) awaitsByeAfterReinvite(now time.Time, ways Ways) bool {
-	q, asked, due := w.inquiry, txn.Earliest(w.Reinvited, w.GoneBy), txn.Latest(w.Back(), w.Reinvited).Add(twoCopies)
-	switch {
-	case w.Reinvited.IsZero() || !ways.Direct || q.stage != gone || w.found(saidBye) || w.Rerouted:
-	case asked.Sub(w.Known()) < txn.T1 || due.Sub(asked) >= txn.Timeout:
-	case q.waits(due, now):
-	default:
+	if w.Vouched = false; reinvited {
 		w.prove(asked)
 	}
-	return !q.byeDue.IsZero()
-}
-
-// awaitsByeAfterStop gives an end whose audio stopped in a fault the time to repeat its BYE, which may show that it had only muted.
-func (w *Watch) awaitsByeAfterStop(now time.Time, ways Ways) bool {
-	q, stop := w.inquiry, w.lastStop()
-	unheard := !stop.IsZero() && w.lost().presumed && w.Back().Sub(stop) > Precision && w.GoneBy.Sub(stop) > Precision
-	mayCome := ways.Direct && !w.Rerouted && q.stage == gone && q.spoke && q.parting != accepted && !w.found(saidBye)
-	return unheard && mayCome && w.audio.witnessedStop() && q.waits(w.Back().Add(byeCopies), now)
+	return false
 }
 
 // Cleared takes the 200 to our BYE.
@@ -268,10 +236,10 @@ func (w *Watch) Cleared() {
 	if w.Vouched = w.Touch() != InTouch || w.Rerouted; !w.Vouched {
 		w.acceptBye()
 	}
-	q.part(accepted, gone)
+	q.part(gone)
 }
 
-// Disowned notes, after Leave, that the end knows no such dialog, or that a proxy has refused our BYE in its place.
+// Disowned notes, after Leave, that the end knows no such dialog.
 func (w *Watch) Disowned(came wiretime.Time) {
 	q := w.inquiry
 	if q == nil {
@@ -279,11 +247,18 @@ func (w *Watch) Disowned(came wiretime.Time) {
 	}
 	w.goneBy(came.Earliest())
 	if lower(&w.bye.disownedAt, came.Earliest()); w.Touch() == InTouch && !w.Rerouted {
-		w.Silence = Unwatched // No fault that follows says anything of when it went.
-		q.part(disowned, denied)
+		w.Silence, q.disowned = Unwatched, true // No fault that follows says anything of when it went.
+		q.part(denied)
 	} else {
-		q.part(unsaid, gone)
+		q.part(gone)
 	}
+}
+
+// RefusedBye takes any other refusal of our BYE than 481. It may be a proxy's, for an end that stays.
+func (w *Watch) RefusedBye(came wiretime.Time) {
+	stays := w.inquiry != nil && !w.inquiry.gone()
+	w.Disowned(came)
+	w.untold = stays
 }
 
 // Vanished notes, after Leave, that the end has stopped answering.
@@ -326,13 +301,13 @@ type Inquiry struct {
 // Inquire moves an open bill on.
 func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	q := w.inquiry
-	q.steppedAt = now
+	q.steppedAt, q.byeDue = now, time.Time{}
 	w.bye.unwatched = w.bye.unwatched && !ways.LateStart
 	w.review(now, ways)
 	next.Save = ways.Untold && !q.gone() && w.proven()
 	drawing := w.awaitsCopy(now)
 	_, testing := w.wantsTest(now) // An echo that it bears out makes every wait needless.
-	awaitsBye := testing || w.awaitsCrossingBye(now, ways) || w.awaitsBye(now, ways) || w.awaitsByeAfterReinvite(now, ways) || w.awaitsByeAfterStop(now, ways)
+	awaitsBye := testing || w.awaitsBye(now, ways)
 	mayDate := drawing && w.undated() && !w.audio.lastAt.IsZero() // Many ends send RTCP as they hang up.
 	unreported := w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !w.proven() || mayDate)
 	wantsAnchor := ways.Anchor && (unreported || q.stage == clearing && w.audio.latest.flowing)
@@ -406,7 +381,7 @@ func (w *Watch) review(now time.Time, ways Ways) {
 // giveUp ends the wait for an end that has not said that its dialog is over, if it is one.
 func (w *Watch) giveUp(now time.Time) {
 	if !w.inquiry.gone() {
-		w.GoneBy, w.findings = now, w.findings|untold
+		w.GoneBy, w.untold = now, true
 		w.inquiry.advance(gone)
 	}
 }
@@ -417,7 +392,7 @@ func (w *Watch) conclude(now time.Time, ways Ways) {
 	w.giveUp(now)
 	lostAt, back := w.lost().at, w.Back()
 	absent := ways.Absent && back.After(lostAt) && now.Sub(back) >= txn.Timeout
-	if !w.inquiry.spoke && !w.Rerouted && w.Silence != Pulsed && (absent || ways.Direct && back.Sub(lostAt) < txn.Timeout) {
+	if !w.inquiry.spoke && !w.Rerouted && (absent || ways.Direct && back.Sub(lostAt) < txn.Timeout) {
 		w.findings |= wordless
 	}
 	w.inquiry = nil

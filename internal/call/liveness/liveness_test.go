@@ -128,8 +128,8 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.audio(10, 10.5)
 			s.Insist()
 			s.ask(11)
-			s.Leave(at(11.6))
-			s.hungUp(Arrival{At: at(11.6), Stream: true})
+			s.Leave(at(11.8))
+			s.hungUp(Arrival{At: at(11.8), Stream: true})
 		}},
 		{"its BYE, behind its 100 Trying on a connection", 26, func(s *story) {
 			s.outage(20, 24)
@@ -177,7 +177,8 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"a late BYE, silent since an outage", 20, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
 		{"a late BYE, heard in the outage", 26, func(s *story) { s.outage(20, 30); s.bye(31, true); s.audio(26, 31) }},
 		{"a BYE that a running server took in the outage", 24, func(s *story) { s.outage(20, 30); s.bye(24, false) }},
-		{"a BYE as a shorter outage ends", 20, func(s *story) { s.outage(20, 21.2); s.bye(21.2, false) }},
+		{"a BYE as a shorter outage ends", 20, func(s *story) { s.outage(20, 21.45); s.bye(21.45, false) }},
+		{"0.9 s before that, if this is right for both", 20.3, func(s *story) { s.outage(20, 21.2); s.bye(21.2, false) }},
 		{"a late BYE after it has answered", 33, func(s *story) { s.outage(20, 30); s.answers(30); s.bye(33, true) }},
 		{"an answer to what was asked before the outage", 20, func(s *story) { s.ask(19); s.outage(20, 30); s.Responded(s.seq); s.bye(33, true) }},
 		{"faults that are told in the wrong order", 20, func(s *story) { s.outage(29, 30); s.outage(20, 21); s.bye(31, true) }},

@@ -138,10 +138,7 @@ func (w *Watch) Refused(now time.Time) {
 // LeaveAlone spares an end its probes while its server is busy with a takeover that did not touch it. If it has only
 // just left one unanswered, the answer may not have reached the owner that was lost.
 func (w *Watch) LeaveAlone(now time.Time) {
-	if w.Silence == Pulsed && w.Touch() == InTouch { // Its pulses go on, and their answers were not stored.
-		if by, found := w.stack.trusted(); found {
-			raise(&w.stack[by].At, w.pulse.until)
-		}
+	if w.Silence == Pulsed && w.Touch() == InTouch { // Its pulses go on.
 		return
 	}
 	if w.probes.restUntil = now.Add(probePaused); w.Touch() == Unresponsive && now.Sub(w.lost().at) < longestHoldUp {

@@ -13,7 +13,6 @@ import (
 type pulse struct {
 	allowed  bool
 	pending  wiretime.Time // When the first left that is unanswered, if the end has answered others.
-	until    time.Time     // An owner that was lost had its answers until about then.
 	trip     time.Duration // About the longest that its last few answers took.
 	next     bool          // The next OPTIONS is one.
 	seq      uint32        // Of the last.
@@ -47,32 +46,13 @@ func (w *Watch) ProbesBy() Method {
 	return by
 }
 
-// miss takes a response to a pulse which says that the end is gone. A re-INVITE decides that, and an end that stays must not
-// get one for each pulse.
-func (w *Watch) miss(came wiretime.Time) {
-	raise(&w.bye.missedAt, came.Earliest())
-	w.pulse.fail()
-}
-
 // leftBetweenPulses reports whether the end answered one pulse, and was gone at the next.
 func (e *Evidence) leftBetweenPulses() bool {
 	return e.bye.missedAt.After(e.Seen) && e.bye.missedAt.Sub(e.Seen) < Precision
 }
 
-// overtake takes a BYE that comes on a connection well after a pulse has left, and ahead of any response. So the end sent it
-// before it had that pulse.
-func (w *Watch) overtake(a *Arrival) {
-	if left := w.pulse.pending.Earliest(); a.Stream && w.Touch() == InTouch && !a.Late && txn.Due(left, a.At.Add(-tryingTime)) {
-		w.bye.overtook = left
-	}
-}
-
-// betweenPulses returns when a BYE was sent that the network has held up, if two pulses tell that, and else zero. On UDP only
-// one age of it fits between them.
+// betweenPulses returns when a BYE on UDP was first sent, if two pulses tell that, and else zero. Only one age of it fits between them.
 func (e *Evidence) betweenPulses(a *Arrival) time.Time {
-	if !e.bye.overtook.IsZero() {
-		return e.bye.overtook.Add(-probeOften / 2)
-	}
 	if e.leftBetweenPulses() && !a.Stream && !a.Detoured && a.readAtOnce() {
 		for _, age := range [...]time.Duration{txn.T1, thirdCopy, fourthCopy} {
 			if sent := a.At.Add(-age); sent.After(e.Seen) && sent.Before(e.bye.missedAt) {

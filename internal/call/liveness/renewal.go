@@ -53,12 +53,14 @@ func (w *Watch) renewalDeadline() time.Time {
 
 // inheritSigns takes the word of an owner that last worked at the given time.
 func (w *Watch) inheritSigns(lastAlive time.Time) {
-	there := txn.Earliest(lastAlive, w.lost().at).Add(-ProofAge)
-	switch by, _ := w.stack.trusted(); w.Renewal {
-	case RenewedByProof:
-		raise(&w.Seen, there)
-	case RenewedByEcho:
-		raise(&w.stack[by].At, there)
-	case NotRenewed:
+	lost := w.lost()
+	switch until := txn.Earliest(lastAlive, lost.at, w.ToldAt); {
+	case w.Silence == Pulsed && (lost.at.IsZero() || lost.presumed): // A missed pulse is saved at once. The middle halves the error.
+		raise(&w.Seen, until.Add(-probeOften/2))
+	case w.Renewal == RenewedByProof:
+		raise(&w.Seen, until.Add(-ProofAge))
+	case w.Renewal == RenewedByEcho:
+		by, _ := w.stack.trusted()
+		raise(&w.stack[by].At, until.Add(-ProofAge))
 	}
 }

@@ -117,7 +117,7 @@ func (w *Watch) store() Stored {
 	}
 	if q := w.inquiry; q != nil {
 		s.Inquiry = &StoredInquiry{
-			GoneBy: w.GoneBy, Stage: q.stage, Due: q.due, Over: q.over, Spoke: q.spoke, HungUp: w.found(saidBye), Disowned: q.parting == disowned,
+			GoneBy: w.GoneBy, Stage: q.stage, Due: q.due, Over: q.over, Spoke: q.spoke, HungUp: w.found(saidBye), Disowned: q.disowned,
 		}
 		if w.ToldAt.Before(w.GoneBy) {
 			s.Inquiry.ToldAt = w.ToldAt
@@ -141,16 +141,13 @@ func (s *Stored) Watch() Watch {
 	s.restoreSignal(&w.Evidence)
 	s.restoreAudio(&w.Evidence)
 	if q := s.Inquiry; q != nil {
-		w.ToldAt, w.GoneBy, w.inquiry = cmp.Or(q.ToldAt, q.GoneBy), q.GoneBy, &inquiry{stage: q.Stage, due: q.Due, over: q.Over, spoke: q.Spoke}
+		w.ToldAt, w.GoneBy, w.inquiry = cmp.Or(q.ToldAt, q.GoneBy), q.GoneBy, &inquiry{stage: q.Stage, due: q.Due, over: q.Over, spoke: q.Spoke, disowned: q.Disowned}
 		if q.HungUp {
 			w.findings |= saidBye
 		}
 		if !s.ByeAt.IsZero() {
 			w.addBye(Arrival{At: s.ByeAt}, s.ByeAt)
 			w.bye.prompt, w.inquiry.copyDue = true, s.ByeAt
-		}
-		if q.Disowned {
-			w.inquiry.parting = disowned
 		}
 	}
 	w.told = w.summary()

@@ -108,7 +108,6 @@ func (w *Watch) LoseOwner(o Outage) {
 		q.cleared = q.stage == clearing && w.Touch() == InTouch
 	}
 	w.inheritSigns(o.From)
-	w.pulse.until = o.From.Add(-probeOften / 2)
 	w.InterruptReports(o)
 }
 

@@ -91,3 +91,31 @@ func TestCancelledCalleesAnswerIsAwaitedForAsLongAsItsConnectionMayBackOff(t *te
 		t.Errorf("it has a doubt of %v", s.Bill().Doubt())
 	}
 }
+
+// Its stack refuses dialogs that it never had, and keeps those that have just ended.
+func TestOurByesAnswerCountsOnceALaterEchoHasFailedItsTest(t *testing.T) {
+	s, ways := heldThroughOutage(21), Ways{End: true, Direct: true}
+	s.Reroute()
+	s.answers(22)
+	s.Tested(ByOptions, Unknown)
+	s.Tested(ByBye, Unknown)
+	s.Leave(at(60))
+	for seq := range uint32(2) { // The second follows our BYE.
+		s.Inquire(at(60), ways)
+		s.AskedLightly(10+seq, ByOptions, at(60))
+		s.Probed(10+seq, Accepted, false, wiretime.Arrival(at(60)))
+		s.Cleared()
+	}
+	if until := s.billedUntil(); !until.Equal(at(60)) {
+		t.Errorf("it is billed until %v", until.Sub(start))
+	}
+}
+
+func TestEndWhoseProxyRefusesOurByeMayHaveStayed(t *testing.T) {
+	s := talker()
+	s.audio(10, 10)
+	s.clear(10)
+	if s.RefusedBye(wiretime.Arrival(at(10))); !s.billedUntil().Equal(at(10)) || s.Bill().Doubt() == 0 {
+		t.Errorf("it is billed %v with a doubt of %v", s.Bill().Length(), s.Bill().Doubt())
+	}
+}

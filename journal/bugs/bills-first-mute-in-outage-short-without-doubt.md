@@ -1,0 +1,13 @@
+# A party that muted in an outage and hung up later was billed to the mute, with no doubt
+
+**Found by** a model that tested bills and had written none of the code.
+
+**How it showed.** Two calls on TCP and TLS were 7 s short.
+
+**Cause.** Any BYE on a connection was taken to fit the stop of its end's audio, since a connection can hold a BYE for any time.
+
+**Fix.** If the stop fell in a fault, in which no probe could tell a mute from a stall, a BYE that comes over 1 s later leaves a doubt.
+
+**Cost.** A talking party that really hung up then, and whose connection held its BYE, has that doubt too. The cluster gets the same from both.
+
+**Test.** `TestStopInAFaultDoesNotDateAByeThatAConnectionBringsLater` in `internal/call/liveness`.

@@ -26,6 +26,8 @@ My first version did so in every call. In recorded seed 269 a lost 200 had alrea
 
 ## What is left, and why
 
+A callee whose [audio came before its 200](bills-lost-200-short-without-doubt.md) without early media, and a party whose [BYE came on a connection](bills-first-mute-in-outage-short-without-doubt.md), now have a doubt. So the second pair below needs a callee that sends early media or no audio.
+
 In each case two runs give the cluster the same packets at the same times, and so the same record.
 
 | One run | The other |

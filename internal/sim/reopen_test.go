@@ -101,7 +101,15 @@ func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
 		w := s.world
 		s.call(s.carol, outside, s.carrier)
 		lost := s.owner()
-		lost.node.lagUntil = w.now + 2*time.Second
+		var holdUpOffer func() // The questions that precede it must pass.
+		holdUpOffer = func() {
+			if s.owned().Offered {
+				lost.node.lagUntil = w.now + 2*time.Second
+			} else {
+				w.after(20*time.Microsecond, holdUpOffer)
+			}
+		}
+		holdUpOffer()
 		lost.server.Drain()
 		if !s.await(time.Second, func() bool { return s.owned().Offered }) {
 			s.broken("the call was not offered")

@@ -71,7 +71,8 @@ func TestADisabledFeatureServerCannotPassForACallBack(t *testing.T) {
 		w.provision(func(f *directory.File) {
 			f.Trunks = append(f.Trunks, directory.Trunk{Name: "pbx", Host: "pbx.test", Serves: []string{"acme"}, Disabled: true})
 		})
-		pbx := w.carrier("pbx")
+		pbx, carrier := w.carrier("pbx"), w.carrier("first")
+		carrier.OnCall = func(c *calltest.Call) { c.Answer() }
 		pbx.Headers = "Priority: psap-callback\r\n"
 		w.refused(pbx.Dial(outside), 503, "unreachable")
 	})

@@ -36,8 +36,6 @@ type appointer struct {
 	entered     bool                // The store's entry is this tenure's, though it may name no backup.
 	exposedAt   time.Time           // Since when no backup in another site has worked, though there could be one.
 	failedAt    time.Time           // When a backup was last given a rest.
-	leasedAt    time.Time           // When the server was last seen to have its lease.
-	resumedAt   time.Time           // When that was first so after a long time.
 	arrivals                        // crowd.go
 	serial      uint64
 	rests       map[ident.Incarnation]rest
@@ -79,7 +77,6 @@ func (a *appointer) run(ctx context.Context) {
 
 // review starts to fill the backups that are wanted, and has the store name those that are to be waited for.
 func (a *appointer) review(ctx context.Context, view *cluster.View) {
-	a.noteLease()
 	a.noteFailures(ctx, view)
 	a.noteArrivals(view)
 	wanted := a.choose(view)
@@ -110,7 +107,7 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 func (a *appointer) noteFailures(ctx context.Context, view *cluster.View) {
 	maps.DeleteFunc(a.rests, func(_ ident.Incarnation, r rest) bool { return time.Since(r.until) > lastRest })
 	for _, l := range slices.Concat(a.named, a.next) {
-		if l.outworn = l.detoured.Load() && time.Since(l.opened) > detourTime || l.opened.Before(a.resumedAt); view.Fenced(l.id.Backup) {
+		if l.outworn = l.detoured.Load() && time.Since(l.opened) > detourTime || l.predatesOutage(); view.Fenced(l.id.Backup) {
 			l.fail(errFenced)
 		}
 		switch {

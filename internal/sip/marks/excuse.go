@@ -88,16 +88,23 @@ func (r *replica) noteLease(leased bool) (lapsed bool) {
 	return lapsed
 }
 
-// noteLease has the links replaced that began before an outage of the lease, since their replicas may be in doubt.
-func (a *appointer) noteLease() {
-	if !a.cfg.Leased() {
-		return
+// noteLease is called often, from one goroutine, and reports whether the server has its lease.
+func (s *Service) noteLease() bool {
+	if !s.cfg.Leased() {
+		return false
 	}
 	now := time.Now()
-	if now.Sub(cmp.Or(a.leasedAt, now)) > longLapse*2/3 {
-		a.resumedAt = now
+	if now.Sub(s.leasedAt) > longLapse*2/3 {
+		s.resumedAt.Store(&now)
 	}
-	a.leasedAt = now
+	s.leasedAt = now
+	return true
+}
+
+// predatesOutage reports whether the link's replica may be in doubt, so that the link must be replaced.
+func (l *link) predatesOutage() bool {
+	resumed := l.tenure.service.resumedAt.Load()
+	return resumed != nil && l.opened.Before(*resumed)
 }
 
 // mayName is called before the store is asked to name these links.

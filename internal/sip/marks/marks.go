@@ -103,6 +103,9 @@ type Service struct {
 	workers sync.WaitGroup
 	latest  atomic.Pointer[sight]
 	shelf   *Shelf
+	// leasedAt is when the server was last seen to have its lease, and resumedAt when that was first so after a long time.
+	leasedAt  time.Time
+	resumedAt atomic.Pointer[time.Time]
 }
 
 // sight is a view, and the signal that there is a newer one.
@@ -113,7 +116,7 @@ type sight struct {
 
 // Start begins the node's next incarnation, which other holders may then choose as a backup.
 func (shelf *Shelf) Start(ctx context.Context, cfg Config) *Service {
-	s := &Service{cfg: cfg, shelf: shelf}
+	s := &Service{cfg: cfg, shelf: shelf, leasedAt: time.Now()}
 	s.latest.Store(&sight{&cluster.View{}, make(chan struct{})})
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	shelf.service.Store(s)

@@ -225,7 +225,7 @@ func (shelf *Shelf) tidy() {
 		if s == nil {
 			continue
 		}
-		addresses, leased := s.view().Addresses, s.cfg.Leased()
+		addresses, leased := s.view().Addresses, s.noteLease()
 		shelf.drop(func(r *replica) bool {
 			r.noteLease(leased && r.id.Backup == s.cfg.Self.Incarnation)
 			if address := addresses[r.id.IP]; address.Holder == r.id.Holder && address.Epoch == r.id.Epoch || r.outdated.IsZero() {

@@ -35,7 +35,7 @@ They were written before the fixes had landed, and run against the code without 
 
 - A record waits for the answer to our BYE also if the end's audio has proved its length. If that never comes, it waits 2 s after the audio stops, and up to 32 s while that goes on. It used to wait 1 s.
 - Idle ends get 7% more probes. A call without any audio takes one more save and two more OPTIONS, once.
-- A stored end is 2 bytes larger. The promise needs level 5, and holds for a call from its first save at that level. Until then its bill is within its doubt, as before.
+- A stored end is 2 bytes larger. The promise needs level 5, and each live call is saved once for it within a minute of the upgrade's finish.
 
 ## What I got wrong
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/calltest"
 	"stayline/internal/call/liveness"
 	"stayline/internal/records"
@@ -131,4 +132,22 @@ func (w *world) checkInterval(p *party, leg records.Leg, struck time.Time, witne
 		return
 	}
 	w.failf("%s is billed %s: %v with a doubt of %v, and lasted %v", p.User, wrong, billed, doubt, length)
+}
+
+func TestCallThatWasLiveInAnUpgradeKeepsItsBillThroughALaterCrash(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.view.Level = level.Four
+		carrier := w.carrier("first")
+		a, _ := w.connect(w.phone("100"), outside, carrier)
+		w.wait(10 * time.Second)
+		saves := w.saves
+		w.view.Level = level.Five
+		w.wait(3 * time.Minute)
+		expect(w, "that the upgrade took one or two saves", w.saves > saves && w.saves <= saves+2, true)
+		went := w.now
+		carrier.Off = true
+		w.crash(gap)
+		w.wait(time.Minute)
+		expect(w, "that it is at most 30 s short", went.Sub(w.recordOf(a).EndedAt) <= liveness.ProofAge, true)
+	})
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Audio from before a 200 was looked at only after a known fault.
 
-**Fix.** If the callee offered no early media, and its audio began a whole retransmission before its 200, the leg has a doubt back to that packet.
+**Fix.** If a callee on UDP offered no early media, and its audio began a whole retransmission before its 200 and after it last rang, the leg has a doubt back to that packet.
 
 **Why not bill it.** Some callees send RTP while they ring, without a description. By chance that would fit the timer now and then, and ringing would be billed.
 

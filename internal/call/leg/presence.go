@@ -6,6 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call/liveness"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
@@ -36,6 +37,10 @@ func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
 	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
 	s.Life.AllowPulses(!sparing && !s.Faxing() && s.mayPulse())
+	if s.View.Level < level.Five {
+		call, _ := CallOfTag(s.LocalTag)
+		s.Life.PutOffRenewal(call, s.Now)
+	}
 	if s.Life.Tick(s.TakenUntil()); txn.Due(s.Life.GoneAt(), s.TakenUntil()) {
 		if s.Life.Spoke(); s.State == Up { // One that stays has its time anew.
 			s.unanswered()

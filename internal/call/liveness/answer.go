@@ -118,9 +118,10 @@ func (e *Evidence) allowForDelay() {
 	if a == nil {
 		return
 	}
-	// Audio from before a 200 that had the first description shows that the network lost that, if the gap is one of its timer's.
-	gap := a.At.Sub(e.audio.latest.first)
-	if e.ringing.undescribed && !e.audio.latest.first.IsZero() && gap > Precision && (a.Stream || (gap-nearestCopy(gap)).Abs() < runSlack) {
+	// A callee that offered no early media, and began to send when it had last rung, may have answered then. The gap must be one of
+	// its timer's, since some send their ringing tone all the same. A connection's stall is known by other means.
+	first := e.audio.latest.first
+	if gap := a.At.Sub(first); e.ringing.undescribed && !a.Stream && first.After(e.RangAt) && gap > Precision && (gap-nearestCopy(gap)).Abs() < gapSlack {
 		e.Answer.Delay = max(e.Answer.Delay, gap)
 	}
 	trouble, over := a.After, a.At.Add(-a.Calm)

@@ -113,12 +113,17 @@ func (a *audio) quiet() bool {
 	return a.expected && (unheard || !a.stoppedAt().IsZero())
 }
 
-// witnessedStop reports whether the anchor would have had any packet that followed the last, and had seen no pause. A holder
-// may not know at once that it is cut off, so only a report from after a lapse can say so of a stop near that.
+// cutNoticed is how long a holder may take to find that it is cut off from the ends.
+const cutNoticed = 2 * time.Second
+
+// paused reports whether the holder had seen the audio stop before.
+func (a *audio) paused() bool { return a.pausedAt.After(txn.Latest(a.heldAt, a.latest.since)) }
+
+// witnessedStop reports whether the anchor would have had any packet that followed the last. Its holder may have
+// taken its own cut for a stop, so only a report from after a lapse can say so of a stop near that.
 func (a *audio) witnessedStop() bool {
 	h := &a.latest
-	paused := a.pausedAt.After(txn.Latest(a.heldAt, h.since))
-	return h.witnessed(h.last) && !paused && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < Precision && l.To.After(h.at) })
+	return h.witnessed(h.last) && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < cutNoticed && l.To.After(h.at) })
 }
 
 // stoppedInMove returns by when the audio had stopped, if that was around a planned move, and else zero. Its two holders are

@@ -101,7 +101,7 @@ func (e *Evidence) end() Moment {
 	if e.untold {
 		m.Latest = m.Latest.Add(txn.Timeout)
 	}
-	// An end that has never paused left when an anchor that was listening had its last packet, unless that was for a hold.
+	// The end left when an anchor that was listening had its last packet, unless that was for a hold.
 	if stop := e.witnessedStop(); !stop.IsZero() && m.Earliest.Sub(stop) < closeEnough && !e.mayHaveHeld(txn.Earliest(stop, e.audio.latest.last)) && e.mayHaveHungUp(stop) {
 		lower(&m.Latest, txn.Latest(stop.Add(lastPacketError), m.At))
 	}
@@ -109,10 +109,13 @@ func (e *Evidence) end() Moment {
 	return m
 }
 
-// witnessedStop returns when the audio of an end that has never paused stopped for good, or zero if no anchor can tell.
+// witnessedStop returns when the audio stopped for good, or zero if no anchor can tell. That of an end which pauses counts
+// only if it stopped just as our BYE reached it.
 func (e *Evidence) witnessedStop() time.Time {
 	a := &e.audio
-	if stop := e.lastStop(); !stop.IsZero() && a.witnessedStop() {
+	stop := a.stoppedAt()
+	atOurBye := !e.untold && !e.found(saidBye) && stop.Sub(e.ToldAt) > -closeEnough && stop.Sub(e.ToldAt) < answerTrip
+	if (atOurBye || !e.lastStop().IsZero() && !a.paused()) && a.witnessedStop() {
 		return stop
 	}
 	pausedAt := a.pausedAt

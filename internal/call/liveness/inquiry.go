@@ -196,7 +196,7 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 	unheard := lost.presumed && q.spoke && !w.Vouched
 	presumed := unheard && !q.cleared && lost.at.Sub(txn.Latest(w.proved(), w.echo())) >= presumedFreely
 	testable := repeated(lost.at) && (lost.at.Before(w.GoneBy) || q.disowned)
-	muted := unheard && !stop.IsZero() && txn.Earliest(w.Back(), w.GoneBy).Sub(stop) > Precision && w.audio.witnessedStop()
+	muted := unheard && !stop.IsZero() && txn.Earliest(w.Back(), w.GoneBy).Sub(stop) > Precision && !w.audio.paused() && w.audio.witnessedStop()
 
 	var due time.Time
 	switch {
@@ -340,7 +340,7 @@ func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
 		q.endDue = cmp.Or(q.endDue, now.Add(endPatience))
 	case q.stage == clearing:
 		q.endDue = txn.Latest(cmp.Or(q.endDue, now.Add(byePatience)), w.Seen.Add(byePatience))
-		if w.proven() && w.audio.quiet() { // Its audio has stopped since, so only its answer is missing.
+		if w.proven() && w.audio.quiet() && !w.pauses() && !w.audio.paused() { // Its audio has ended, so its answer would add nothing.
 			q.endDue = txn.Latest(w.Seen, q.sentAt, w.probes.postponedAt).Add(endPatience)
 		}
 	}

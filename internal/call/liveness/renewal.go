@@ -1,8 +1,10 @@
 package liveness
 
 import (
+	"hash/crc32"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/sip/txn"
 )
 
@@ -32,10 +34,17 @@ func (e *Evidence) renewalDue(kind Renewal) time.Time {
 	return last.Add(ProofAge)
 }
 
+// PutOffRenewal is for each step in which the store cannot keep a Renewal. Once it can, that costs every call a save. So each
+// call waits for a time that follows from its id.
+func (w *Watch) PutOffRenewal(call ident.CallID, now time.Time) {
+	const spread = 45 * time.Second
+	w.renewsFrom = now.Add(time.Second + time.Duration(crc32.ChecksumIEEE([]byte(call)))*time.Millisecond%spread)
+}
+
 // renew decides what an heir may rely on. An end that is Unwatched has each of its few signs saved.
 func (w *Watch) renew(now time.Time) {
 	switch {
-	case !w.Confirmed() || w.inquiry != nil || w.Silence == Unwatched || txn.Due(w.renewalDue(RenewedByEcho), now):
+	case now.Before(w.renewsFrom) || !w.Confirmed() || w.inquiry != nil || w.Silence == Unwatched || txn.Due(w.renewalDue(RenewedByEcho), now):
 		w.Renewal = NotRenewed
 	case w.Silence == NotSilent && (!w.audio.unheard() || w.stack.last().IsZero()) && !txn.Due(w.renewalDue(RenewedByProof), now):
 		w.Renewal = RenewedByProof

@@ -75,5 +75,5 @@ func (w *Watch) cancelDue() time.Time {
 	if lost := w.lost().at; !lost.IsZero() { // A connection backs off for as long again as it was cut.
 		wait = max(wait, w.Back().Sub(lost)+txn.T1)
 	}
-	return txn.Latest(w.CancelledAt, w.Back()).Add(wait)
+	return txn.Latest(w.CancelledAt, w.Back(), w.probes.postponedAt).Add(wait)
 }

@@ -20,6 +20,7 @@ type Watch struct {
 	// ignoredSince is set while it leaves every probe unanswered: when that began, put later by each outage since.
 	ignoredSince time.Time
 	movedAt      time.Time // When its connection changed servers.
+	renewsFrom   time.Time
 	probes       probes
 	pulse        pulse
 	inquiry      *inquiry // Set from when an answered end leaves the call until its bill is final.

@@ -50,16 +50,23 @@ func TestCopiesDateASilentEndsByeThatIts481Overtook(t *testing.T) {
 
 func TestAudioBeforeACalleesOnlyDescriptionShowsThatIts200WasLost(t *testing.T) {
 	for name, c := range map[string]struct {
-		first               float64
-		earlyMedia, inDoubt bool
-	}{"three copies were lost": {6.5, false, true}, "it had early media": {6.5, true, false}, "no copy leaves at that age": {4.5, false, false}} {
+		first, rang                 float64
+		earlyMedia, stream, inDoubt bool
+	}{
+		"three copies were lost":     {first: 6.5, inDoubt: true},
+		"it had early media":         {first: 6.5, earlyMedia: true},
+		"no copy leaves at that age": {first: 4.5},
+		"it has rung since":          {first: 6.5, rang: 8},
+		"its connection was sound":   {first: 6.5, stream: true},
+	} {
 		s := &story{Watch: new(NewWatch(start))}
+		s.Rang(Arrival{At: at(c.rang)})
 		s.Report(media.Report{At: at(c.first), Heard: true})
 		if !c.earlyMedia {
 			s.DescribedByAnswer()
 		}
 		s.CalleeAnswered(at(10))
-		if s.AnswerArrived(Arrival{At: at(10)}); s.start().Earliest.Equal(at(c.first)) != c.inDoubt {
+		if s.AnswerArrived(Arrival{At: at(10), Stream: c.stream}); s.start().Earliest.Equal(at(c.first)) != c.inDoubt {
 			t.Errorf("%s: it answered at %v or later", name, s.start().Earliest.Sub(start))
 		}
 	}
@@ -117,5 +124,40 @@ func TestEndWhoseProxyRefusesOurByeMayHaveStayed(t *testing.T) {
 	s.clear(10)
 	if s.RefusedBye(wiretime.Arrival(at(10))); !s.billedUntil().Equal(at(10)) || s.Bill().Doubt() == 0 {
 		t.Errorf("it is billed %v with a doubt of %v", s.Bill().Length(), s.Bill().Doubt())
+	}
+}
+
+// Its server was cut off from the ends at 6 s, reported the stop, and was replaced at 7.5 s.
+func TestStopThatALostHolderReportedAtOnceIsNoWitness(t *testing.T) {
+	for _, inherited := range []bool{false, true} {
+		s := talker()
+		s.Report(media.Report{At: at(6.3), Heard: true, Quiet: 300 * time.Millisecond, Began: 6 * time.Second, Listened: time.Minute})
+		if inherited {
+			s.inherit()
+		}
+		s.outage(7.2, 7.6)
+		s.clear(16)
+		if s.Disowned(wiretime.Arrival(at(16))); !s.billedUntil().Equal(at(6)) || s.Bill().Doubt() < 10*time.Second {
+			t.Errorf("it is billed %v with a doubt of %v", s.Bill().Length(), s.Bill().Doubt())
+		}
+	}
+}
+
+func TestEndThatPausesAndIsSlowToAcceptOurByeLeftIfItsAudioStoppedAtThat(t *testing.T) {
+	for stop, doubted := range map[float64]bool{20.05: false, 20.6: true} {
+		s, ways := talker(), Ways{End: true}
+		s.audio(6, 6.5)
+		s.answers(7)
+		s.audio(19, 19)
+		s.clear(20)
+		s.ask(20)
+		s.Report(media.Report{At: at(21), Heard: true, Quiet: at(21).Sub(at(stop)), Began: 21 * time.Second, Listened: time.Minute})
+		if s.Inquire(at(21), ways); s.Inquire(at(23), ways).Settled {
+			t.Fatal("its answer is not waited for")
+		}
+		s.ReplyCame(s.seq, Arrival{At: at(23)})
+		if s.Cleared(); !s.billedUntil().Equal(at(stop)) || s.Bill().Doubt() > 0 != doubted || s.Bill().Doubt() > 3*time.Second {
+			t.Errorf("with a stop at %v it is billed %v with a doubt of %v", stop, s.Bill().Length(), s.Bill().Doubt())
+		}
 	}
 }

@@ -22,7 +22,7 @@ The server keeps what has waited for 1 s until the draft is gone. The member lay
 A file's name has its checksum, so the members' disks, S3 and backups follow by the means that they had. The wait of 10 minutes stays, but only to spare users a short message and a second mail.
 
 - A recording's file marks each sample that never came, so it needs nothing else. Its gaps are worked out again.
-- A message begins at its first chunk, and has plain silence in its holes. So from level 5 its file notes where it ends. For an older message the missing chunks go into the first silence that is long enough, or else to the end, which loses nothing but can misplace them.
+- A message begins at its first chunk, and has plain silence in its holes. So from level 5 its file notes where it ends. For an older message the missing chunks go in front if they are its start, into the first silence that is long enough, or else to the end, which loses nothing but can misplace them.
 - A message without sound used to leave no trace. It now leaves a note, unless an end mark proves that there was no more.
 - A listener may hold a message for a minute, and then write its old file back or forget only that one. So moves and deletions now require the file that they have read. An older build does not, so below level 5 a merged message gets a key that is a millisecond later.
 - "The ledger knows nothing of it" means deleted only if the ledger has not gone back. Otherwise the server sets the sound aside, as members do.
@@ -31,7 +31,7 @@ A file's name has its checksum, so the members' disks, S3 and backups follow by 
 
 | Script | Now |
 |---|---|
-| An heir confirms | 32.5 to 33.0 s of 33 |
+| An heir confirms | 31.8 to 33.0 s of 33 |
 | Restarted members | It lacks 1.6 s from before the crash, where 29 s had waited. |
 | Full disks | All of 30 s |
 | 512 kbit/s | Nothing is lost, and 658 kB leave in 61 s. |

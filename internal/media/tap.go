@@ -38,6 +38,9 @@ const (
 	ChunkTime = 800 * time.Millisecond
 	// StoreTime is how long a working store may take over a chunk. It outlasts an election.
 	StoreTime = 10 * time.Second
+	// SilencesPart of a Tap's File has a chunk without audio for each second in which its holder had nothing left to store.
+	// So a caller's silence leaves a trace, and is not taken for sound that waits on a lost server.
+	SilencesPart = 1
 )
 
 // Chunk is a stretch of a recording. File, Epoch, Holder and Offset name it, and the same name always has the same audio.

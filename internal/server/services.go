@@ -91,7 +91,7 @@ func (s services) ask(q call.Ask, done func(script.Reply, error)) {
 		s.office.FindRinging(*q.Find, func(id ident.CallID) { done(script.Reply{Found: id}, nil) })
 	case q.Seal != nil:
 		s.seal(*q.Seal, func(file sounds.File, err error) {
-			if errors.Is(err, sounds.ErrEmpty) {
+			if errors.Is(err, sounds.ErrEmpty) || errors.Is(err, sounds.ErrLacking) {
 				err = nil
 			}
 			done(script.Reply{File: file}, err)

@@ -23,11 +23,10 @@ const (
 	Gone                 // The ledger knows nothing of it.
 )
 
-// A message's file has what its server may still hold, unless more than these are Unaccounted: before the first chunk,
-// which includes the beep, or in a takeover, which may cost 5 s and a chunk.
+// A message's first chunk comes within UsualStart, which includes the beep. A takeover may cost it 5 s and a chunk.
 const (
 	UsualStart   = 2 * time.Second
-	LongestBreak = 6 * time.Second
+	longestBreak = 6 * time.Second
 )
 
 // Unaccounted returns how much of a message's time lies before its first chunk, and the longest stretch between two holders of
@@ -46,6 +45,18 @@ func Unaccounted(chunks []Chunk) (start, between time.Duration) {
 	return start, File{Samples: int(longest)}.Length()
 }
 
+// Broken reports whether a message lacks more than a takeover may cost, given the chunks of its media.SilencesPart.
+// Under a call's first owner, a late start is only that of the beep.
+func Broken(chunks, silences []Chunk) bool {
+	chunks = slices.Clone(chunks)
+	for _, mark := range silences {
+		mark.Audio = []byte{media.Quiet}
+		chunks = append(chunks, mark)
+	}
+	start, between := Unaccounted(chunks)
+	return between > longestBreak || start > longestBreak && !slices.ContainsFunc(chunks, func(c Chunk) bool { return c.Epoch <= 1 })
+}
+
 // EndOf returns the offset at which the Join of some chunks ends.
 func EndOf(chunks []Chunk) (until int64) {
 	for _, c := range InOrder(chunks) {
@@ -55,15 +66,21 @@ func EndOf(chunks []Chunk) (until int64) {
 }
 
 // Merge returns a message's sound with its late chunks, and the offset at which that ends. They go where it has nothing.
-// If its own end is not known, those that it lacks go into its first silence that is long enough, or else after it.
+// If its own end is not known, those that it lacks go before it if they are its start, or into its first silence that is long
+// enough, or else after it.
 func Merge(audio []byte, end int64, late []Chunk) (merged []byte, mergedEnd int64) {
 	if len(audio) > 0 && end == 0 {
 		late = slices.DeleteFunc(InOrder(late), func(c Chunk) bool { return bytes.Contains(audio, c.Audio) })
 		lacking := Join(late)
-		if at := bytes.Index(audio, bytes.Repeat([]byte{media.Quiet}, len(lacking))); at >= 0 {
-			return slices.Concat(audio[:at], lacking, audio[at+len(lacking):]), 0
+		start, _ := Unaccounted(late)
+		switch at := bytes.Index(audio, bytes.Repeat([]byte{media.Quiet}, len(lacking))); {
+		case at >= 0 && (start > UsualStart || File{Samples: at}.Length() <= UsualStart):
+			merged = slices.Concat(audio[:at], lacking, audio[at+len(lacking):])
+		case start <= UsualStart:
+			merged = slices.Concat(lacking, audio)
+		default:
+			merged = slices.Concat(audio, lacking)
 		}
-		merged = slices.Concat(audio, lacking)
 		return merged[:min(len(merged), int(MaxSamples))], 0
 	}
 	all := append(InOrder(late), Chunk{Offset: end - int64(len(audio)), Audio: bytes.Repeat([]byte{media.Quiet}, len(audio))})

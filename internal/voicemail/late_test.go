@@ -94,12 +94,13 @@ func TestLateSoundIsMergedIntoAMessageBeforeAnUpgradeIsFinished(t *testing.T) {
 	must(ledger.Do(t.Context(), log, &ledger.Raise{To: level.Four}))
 	s := siteAround(t, log, nil)
 	c := s.call("acme")
-	c.said = bytes.Repeat([]byte{0x55}, media.SampleRate)
-	nettest.Must(t, s.client.Put(t.Context(), media.Chunk{File: c.draft.ID.String(), Epoch: 1, Audio: c.said}))
+	first := c.withhold(3)
+	nettest.Must(t, s.client.Put(t.Context(), c.withhold(1)))
 	middle := c.withhold(2)
 	c.speak().markEnd().hangUp()
 	partial := c.listed()
 	s.bring(middle)
+	s.bring(first)
 	if whole := c.heard(); whole.Key() == partial.Key() || whole.File.End != 0 || len(s.notes(mailbox.TenantsMessages(whole.Box.Tenant))) != 1 {
 		t.Errorf("%+v has taken the place of %+v", whole, partial)
 	}
@@ -171,11 +172,21 @@ func TestLateSoundClosesARecordingsGapsAlsoInS3AndBackups(t *testing.T) {
 func TestAMessageThatLacksALostServersSoundIsNotConfirmed(t *testing.T) {
 	s := newSite(t, nil)
 	for _, story := range []struct {
-		seconds            int
-		announced, confirm bool
-	}{{3, false, true}, {3, true, false}, {7, false, false}} {
-		c := s.call("acme").speak()
-		c.withhold(story.seconds)
+		seconds                             int
+		atStart, silent, announced, confirm bool
+	}{
+		{seconds: 3, confirm: true}, {seconds: 3, announced: true}, {seconds: 7}, {seconds: 7, atStart: true},
+		{seconds: 7, silent: true, confirm: true}, {seconds: 7, atStart: true, silent: true, confirm: true},
+	} {
+		c := s.call("acme")
+		if !story.atStart {
+			c.speak()
+		}
+		if c.withhold(story.seconds); story.silent {
+			for at := 2 * media.SampleRate; at < len(c.said); at += media.SampleRate {
+				nettest.Must(t, s.client.Put(t.Context(), media.Chunk{File: media.PartName(c.draft.ID.String(), media.SilencesPart), Epoch: 1, Offset: int64(at)}))
+			}
+		}
 		nettest.Must(t, s.client.Put(t.Context(), media.Chunk{File: c.draft.ID.String(), Epoch: 2, Holder: 2, Offset: int64(len(c.said)), Audio: []byte{1}}))
 		if story.announced {
 			note := sounds.Waiting{At: s.now(), Calls: []ident.CallID{c.draft.ID.Call}}.Note(ident.NodeName(fmt.Sprint(story)))

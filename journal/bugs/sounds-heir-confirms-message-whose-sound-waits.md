@@ -8,8 +8,8 @@
 
 **Cause.** Only the members looked at the note of waiting sound. After # the owner sealed the file itself, and the chunks that the lost server brought later had no draft.
 
-**Fix.** A seal fails while a note names the call and a server's loss has left a hole, or while that hole is over 6 s. The call tries for 20 s, and then says that the message could not be saved. It is delivered all the same. [Late sound is merged](../late-sound.md). In the script all six callers now hear the confirmation once the server is back, and the messages have 32.5 to 33.0 s.
+**Fix.** A seal fails while a note names the call and a server's loss has left a hole, or while that hole is over 6 s. The caller is then told that the message could not be saved. It is delivered all the same. [Late sound is merged](../late-sound.md). The first version had [two](sounds-pause-before-takeover-denies-whole-message.md) [faults](sounds-heir-confirms-message-whose-start-waits.md).
 
 **Test.** `TestAMessageThatLacksALostServersSoundIsNotConfirmed`.
 
-**Cost.** A caller whose message spans a takeover of over 6 s waits 20 s, and is told that it could not be saved. So is one whose phone sent nothing for that long around a takeover.
+**Cost.** A caller whose message spans a takeover of over 6 s is told that it could not be saved, though the rest is delivered.

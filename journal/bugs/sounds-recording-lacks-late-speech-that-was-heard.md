@@ -8,7 +8,7 @@
 
 **Cause.** A packet over 1 s behind its timestamp was placed at its arrival. As the backlog caught up it was placed anew, over what lay there.
 
-**Fix.** Such packets are held for up to 1 s. If they gain on their time they are a backlog, and stay where they were said for as long as they go on gaining. Otherwise the sender's clock has paused, and they are placed at their arrival. Trusting every timestamp, as a message does, would let one channel fall behind the other for good.
+**Fix.** Such packets are held for about 1 s. If they still gain on their time in its second half, they are a backlog, and stay where they were said for as long as they go on gaining. Otherwise the sender's clock has paused, and they are placed at their arrival. Trusting every timestamp, as a message does, would let one channel fall behind the other for good.
 
 **Test.** `TestARecordingKeepsABacklogWhereItWasSaid` and `TestSpeechAfterAPauseOfItsSendersClockKeepsUpWithTheOtherParty`. The first version took held packets for silence after a key, which `TestSpeechThatIsMissingIsListed` found.
 

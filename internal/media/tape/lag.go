@@ -2,8 +2,8 @@ package tape
 
 import "slices"
 
-// A backlog shows itself by gaining leastGain on its time within slip, and must then gain a packet in every longestLull.
-const leastGain, longestLull = 2 * mostLead, 2 * slip
+// A backlog shows itself by gaining leastGain on its time in the second half of its first slip, and must then gain a packet in every longestLull.
+const leastGain, longestLull = mostLead, 2 * slip
 
 // lag tells a stalled link's backlog, which belongs where it was said, from a sender whose clock has paused. Both are far
 // behind their timestamps, but only a backlog catches up.
@@ -25,20 +25,24 @@ func (l *lag) pass(r *reel, packets backlog, now int64, more bool) backlog {
 		r.catchingUp = r.catchingUp && len(packets) == 0
 		return packets
 	}
-	last := packets[first]
+	// The least lateness of all, and of those that came at once. Any link may bunch a few.
+	began, last := packets[first].arrival, packets[first].arrival
+	least, bunched := late(packets[first]), late(packets[first])
 	for _, p := range packets[first:] {
 		if follows(p) {
-			last = p
+			if least, last = min(least, late(p)), p.arrival; p.arrival-began <= slip/2 {
+				bunched = least
+			}
 		}
 	}
 	switch {
 	case late(packets[first]) > longestStall:
 		r.catchingUp = false
-	case late(packets[first])-late(last) > leastGain, r.catchingUp && late(last) <= l.least-packetLength:
-		r.catchingUp, l.least, l.gainedAt = true, late(last), last.arrival
+	case least <= slip && late(packets[first])-least > leastGain, bunched-least > leastGain, r.catchingUp && least <= l.least-packetLength:
+		r.catchingUp, l.least, l.gainedAt = true, least, last
 	case r.catchingUp:
-		r.catchingUp = last.arrival-l.gainedAt < longestLull
-	case more && now-packets[first].arrival < slip:
+		r.catchingUp = last-l.gainedAt < longestLull
+	case more && last-began < slip && now-began < longestLull:
 		packets, l.held = packets[:first], slices.Clone(packets[first:])
 	}
 	return packets

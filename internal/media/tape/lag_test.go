@@ -42,18 +42,24 @@ func TestARecordingKeepsABacklogWhereItWasSaid(t *testing.T) {
 }
 
 func TestSpeechAfterAPauseOfItsSendersClockKeepsUpWithTheOtherParty(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, audio := converse(t, func(frame int, near *sender, send func(packet.RTP)) {
-			if near.code = codeOf(frame); frame < 20 {
-				send(near.next(frame, media.TypePCMU, frameSize))
-			} else if frame >= 120 {
-				send(near.next(frame-100, media.TypePCMU, frameSize))
+	for _, bunched := range []int{0, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var waiting []packet.RTP
+			_, audio := converse(t, func(frame int, near *sender, send func(packet.RTP)) {
+				if near.code = codeOf(frame); frame < 20 {
+					send(near.next(frame, media.TypePCMU, frameSize))
+				} else if frame >= 120 {
+					waiting = append(waiting, near.next(frame-100, media.TypePCMU, frameSize))
+				}
+				for ; frame >= 120+bunched && len(waiting) > 0; waiting = waiting[1:] {
+					send(waiting[0])
+				}
+			})
+			for frame, code := range framesIn(audio) {
+				if frame >= 120 && code != codeOf(frame) {
+					t.Fatalf("frame %d has %d", frame, code)
+				}
 			}
 		})
-		for frame, code := range framesIn(audio) {
-			if frame >= 120 && code != codeOf(frame) {
-				t.Fatalf("frame %d has %d", frame, code)
-			}
-		}
-	})
+	}
 }

@@ -21,6 +21,7 @@ type Recording struct {
 	changed  chan struct{}
 	opening  opening
 	reel     reel
+	traced   time.Duration // When it last cut a chunk, or marked a silence.
 
 	mu      sync.Mutex
 	chunk   media.Chunk // What names its chunks.
@@ -124,13 +125,27 @@ func (r *Recording) turn() bool {
 	r.mu.Unlock()
 	for {
 		if chunk.Offset, chunk.Audio = r.reel.cut(more && len(packets) > 0); len(chunk.Audio) == 0 {
+			r.markSilence(chunk, more)
 			return more
 		}
+		r.traced = time.Since(r.zero)
 		r.mu.Lock()
 		r.unfinished++
 		r.mu.Unlock()
 		length := time.Duration(len(chunk.Audio)) * sampleTime
 		r.recorder.store(chunk, func(err error) { r.finish(length, err) })
+	}
+}
+
+// markSilence leaves the first second to the beep.
+func (r *Recording) markSilence(mark media.Chunk, more bool) {
+	now := time.Since(r.zero)
+	r.mu.Lock()
+	allStored := r.unfinished == 1 && r.taped.Lost == 0
+	r.mu.Unlock()
+	if more && allStored && len(r.reel.audio)+len(r.opening.held) == 0 && now >= max(r.traced, time.Second)+time.Second && r.recorder.files != nil {
+		r.traced, mark.File, mark.Offset = now, media.PartName(mark.File, media.SilencesPart), int64(now/sampleTime)
+		r.recorder.group.Go(func() { _ = r.recorder.offer(mark) }) // The next one makes up for it.
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,7 @@ type store struct {
 	full, hung, refusesFirst atomic.Bool
 	mu                       sync.Mutex
 	chunks, marks            []media.Chunk
+	silences                 []int64
 }
 
 func (s *store) Put(ctx context.Context, chunk media.Chunk) error {
@@ -42,10 +44,13 @@ func (s *store) Put(ctx context.Context, chunk media.Chunk) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(chunk.Audio) == 0 {
-		s.marks = append(s.marks, chunk)
-	} else {
+	switch {
+	case len(chunk.Audio) > 0:
 		s.chunks = append(s.chunks, chunk)
+	case strings.HasSuffix(chunk.File, ".1"):
+		s.silences = append(s.silences, chunk.Offset)
+	default:
+		s.marks = append(s.marks, chunk)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,13 +154,11 @@ func (c *Client) Read(ctx context.Context, _, name string) ([]byte, error) {
 func (c *Client) Seal(ctx context.Context, id sounds.ID) (sounds.File, error) {
 	chunks, err := c.Chunks(ctx, id)
 	audio := sounds.Join(chunks)
-	switch {
-	case err != nil:
+	if err != nil || len(audio) == 0 {
+		return sounds.File{}, cmp.Or(err, sounds.ErrEmpty)
+	}
+	if err := c.checkWhole(ctx, id, chunks); err != nil {
 		return sounds.File{}, err
-	case len(audio) == 0:
-		return sounds.File{}, sounds.ErrEmpty
-	case c.lacks(ctx, id, chunks):
-		return sounds.File{}, sounds.ErrLacking
 	}
 	file := sounds.NewFile(id, audio)
 	if c.reached(level.Five) {
@@ -168,20 +167,25 @@ func (c *Client) Seal(ctx context.Context, id sounds.ID) (sounds.File, error) {
 	return file, c.Save(ctx, file, audio)
 }
 
-// lacks reports whether a server that was lost has taken more of a message with it than a takeover may cost.
-func (c *Client) lacks(ctx context.Context, id sounds.ID, chunks []sounds.Chunk) bool {
-	start, between := sounds.Unaccounted(chunks)
-	if between > sounds.LongestBreak {
-		return true
-	} else if c.Awaited == nil || start <= sounds.UsualStart && between <= media.ChunkTime {
-		return false
+// checkWhole returns sounds.ErrLacking if a server that was lost has taken more of a message with it than a takeover may cost.
+func (c *Client) checkWhole(ctx context.Context, id sounds.ID, chunks []sounds.Chunk) error {
+	if start, between := sounds.Unaccounted(chunks); start <= sounds.UsualStart && between <= media.ChunkTime {
+		return nil
 	}
-	for began := time.Now(); c.Awaited(ctx, id.Call); { // A server that lives withdraws its note a moment after its last chunk.
-		if time.Since(began) > stragglerWait || !clock.Pause(ctx, askNextAfter) {
-			return true
+	if c.reached(level.Five) { // Every server then marks its silences.
+		silences, err := c.Chunks(ctx, sounds.ID{Call: id.Call, Take: id.Take, Part: media.SilencesPart})
+		if err != nil {
+			return err
+		} else if sounds.Broken(chunks, silences) {
+			return sounds.ErrLacking
 		}
 	}
-	return false
+	for began := time.Now(); c.Awaited != nil && c.Awaited(ctx, id.Call); { // A server that lives withdraws its note a moment after its last chunk.
+		if time.Since(began) > stragglerWait || !clock.Pause(ctx, askNextAfter) {
+			return sounds.ErrLacking
+		}
+	}
+	return nil
 }
 
 // Sealer implements sounds.Sealer.

@@ -182,6 +182,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [cost-of-the-fixes](cost-of-the-fixes.md): What a release of fixes cost in speed.
 - [cost-of-level-1](cost-of-level-1.md): What the changes of level 1 cost.
 - [starved-clusters](starved-clusters.md): What a cluster does with less processor time than its calls need.
+- [records-of-unreachable-phones](records-of-unreachable-phones.md): Why a record still waits two minutes for a phone that cannot be asked.
 - [routes-and-plans](routes-and-plans.md): Routes and plans that are kept, and not rebuilt.
 - [cost-of-level-3](cost-of-level-3.md): What the fixes of level 3 cost.
 

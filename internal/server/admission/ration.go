@@ -11,7 +11,7 @@ const (
 	// However slow the ledger is, the cluster may have leastInCluster calls in set-up, and each server leastRation.
 	leastInCluster, leastRation = 256, 4
 	// rationedWait bounds a call's wait meanwhile, since its set-up needs the rest of its Patience.
-	rationedWait = 700 * time.Millisecond
+	rationedWait = 250 * time.Millisecond
 )
 
 // ration bounds a window while the ledger is the cluster's limit. No window could: a server's own calls are too small a part of

@@ -1,12 +1,17 @@
 package call
 
-import "time"
+import (
+	"time"
+
+	"stayline/internal/call/leg"
+)
 
 // Booking is a carrier's turn for which a leg's re-INVITE waits.
 type Booking struct {
-	Leg   LegID
-	Trunk string
-	At    time.Time
+	Leg     LegID
+	Trunk   string
+	At      time.Time
+	Urgency leg.Urgency
 }
 
 // Booker is a Machine whose re-INVITEs can take other turns.
@@ -21,7 +26,7 @@ var _ Booker = (*call)(nil)
 func (c *call) Bookings() (bookings []Booking) {
 	for _, l := range c.Legs {
 		if at := l.Booked(); !at.IsZero() {
-			bookings = append(bookings, Booking{l.ID, l.Trunk, at})
+			bookings = append(bookings, Booking{l.ID, l.Trunk, at, l.Urgency()})
 		}
 	}
 	return bookings

@@ -18,6 +18,30 @@ func (l *Leg) Booked() time.Time {
 	return time.Time{}
 }
 
+// Urgency says what its end loses while a re-INVITE waits for its turn.
+type Urgency uint8
+
+// Only a turn that is Silent and one that is Patient change places.
+const (
+	Pressed Urgency = iota // Its address is leaving, or its session runs out.
+	Silent                 // It has no audio.
+	Patient                // Nothing.
+)
+
+// Urgency is that of the turn which Booked has returned.
+func (l *Leg) Urgency() Urgency { return l.urgency }
+
+// takeTurn books the carrier's next turn.
+func (s Side) takeTurn() time.Time {
+	switch s.urgency = Pressed; {
+	case !s.Audio.Anchor.IsValid() || s.offers().outdated():
+		s.urgency = Silent
+	case s.Out == nil && !s.offers().urgent() && !s.Path.Left.IsValid() && !s.View.Leaving(s.Audio.Anchor.Addr()):
+		s.urgency = Patient
+	}
+	return s.Trunks.Pace(s.Trunk, s.Now)
+}
+
 // Rebook replaces the turn that Booked has returned.
 func (l *Leg) Rebook(turn time.Time) {
 	if l.Out.awaitsTurn() {

@@ -180,7 +180,7 @@ func (o *Outgoing) start(s Side) {
 func (o *Outgoing) startInTurn(s Side) {
 	turn := s.Now
 	if o.paced {
-		turn = txn.Earliest(s.Trunks.Pace(s.Trunk, s.Now), s.Timer.Due)
+		turn = txn.Earliest(s.takeTurn(), s.Timer.Due)
 	}
 	if !turn.After(s.Now) {
 		o.start(s)

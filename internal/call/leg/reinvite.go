@@ -60,8 +60,11 @@ func (s offers) want(wait time.Duration) {
 func (s offers) wantAfterGlare() { s.want(s.Reinvite.GlareWait(s.Ours, s.urgent(), s.Rand)) }
 
 func (s offers) tick() {
+	if s.urgency == Patient && s.outdated() { // Another fault has come while it waited.
+		s.urgency = Silent
+	}
 	s.Reinvite.Tick(s.Now, func() time.Time {
-		turn := s.Trunks.Pace(s.Trunk, s.Now)
+		turn := s.takeTurn()
 		s.Route().keepLeaving(turn)
 		return turn
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/call/leg"
 	"stayline/internal/sip/trunk"
 )
 
@@ -21,7 +22,7 @@ func (o *Owner) Bookings() map[string][]trunk.Booking {
 			continue
 		}
 		for _, b := range get(g, booker.Bookings) {
-			all[b.Trunk] = append(all[b.Trunk], trunk.Booking{At: b.At, Move: func(to time.Time) bool {
+			all[b.Trunk] = append(all[b.Trunk], trunk.Booking{At: b.At, Silent: b.Urgency == leg.Silent, Patient: b.Urgency == leg.Patient, Move: func(to time.Time) bool {
 				moved := o.runs(c) && get(g, func() bool { return booker.Rebook(b, to) })
 				if moved {
 					b.At = to

@@ -20,10 +20,12 @@ const (
 	lendFrom, lendUntil = 150 * time.Millisecond, 550 * time.Millisecond
 )
 
-// Booking is a re-INVITE that waits for a turn. Move reports whether it has taken the earlier one.
+// Booking is a re-INVITE that waits for a turn. Move reports whether it has taken the other one.
 type Booking struct {
-	At   time.Time
-	Move func(to time.Time) bool
+	At time.Time
+	// Silent says that its end has no audio until then, and Patient that it loses nothing by waiting.
+	Silent, Patient bool
+	Move            func(to time.Time) bool
 }
 
 // Turns asks another server for so many turns of each trunk, or is its answer.
@@ -47,10 +49,11 @@ func (m *Manager) borrowSoon() {
 
 func (m *Manager) borrow() {
 	lenders := slices.DeleteFunc(m.view.SortedServers(), func(s cluster.Server) bool { return s.Fenced || s.Incarnation == m.cfg.Self })
-	wanted := map[string]int{}
-	for name, bookings := range m.cfg.Bookings() {
-		if n := len(m.distant(name, bookings, m.cfg.Loop.Now())); n > 0 && len(lenders) > 0 {
-			wanted[name] = (n + len(lenders) - 1) / len(lenders)
+	wanted, all := map[string]int{}, m.cfg.Bookings()
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		silentFirst(all[name], m.cfg.Loop.Now())
+		if n := len(m.distant(name, all[name], m.cfg.Loop.Now())); n > 0 {
+			wanted[name] = (n + len(lenders) - 1) / max(len(lenders), 1)
 		}
 	}
 	if len(wanted) == 0 {
@@ -59,6 +62,24 @@ func (m *Manager) borrow() {
 	m.borrowing.next.Start(m.cfg.Loop, borrowEvery, m.borrow)
 	for _, lender := range lenders {
 		m.cfg.SendTurns(lender.Incarnation, Turns{Wanted: wanted})
+	}
+}
+
+// silentFirst has the last ends without audio change places with the first that can wait. One that was challenged, or
+// claimed late, has taken its turn behind all those. The bookings keep their times.
+func silentFirst(bookings []Booking, now time.Time) {
+	for first, last := 0, len(bookings)-1; first < last; {
+		switch early, late := bookings[first], bookings[last]; {
+		case !early.Patient || !early.At.After(now):
+			first++
+		case !late.Silent:
+			last--
+		case early.At.Before(late.At) && early.Move(late.At):
+			late.Move(early.At)
+			first, last = first+1, last-1
+		default:
+			first++
+		}
 	}
 }
 
@@ -116,7 +137,7 @@ func (m *Manager) spend(lent map[string][]time.Time, bookings map[string][]Booki
 			free := line[0].At
 			if line = line[1:]; len(line) > 0 && line[len(line)-1].Move(free) {
 				last := line[len(line)-1]
-				line = slices.Insert(line[:len(line)-1], 0, Booking{free, last.Move})
+				line = slices.Insert(line[:len(line)-1], 0, Booking{At: free, Move: last.Move})
 				free = last.At
 			}
 			m.cancel(name, free)

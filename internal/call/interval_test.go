@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
 	"stayline/internal/base/level"
+
 	"stayline/internal/call/calltest"
 	"stayline/internal/call/liveness"
 	"stayline/internal/records"
@@ -62,6 +64,7 @@ func (w *world) upTo(most time.Duration) time.Duration {
 }
 
 func (w *world) billRandomCall() {
+	w.trunksPulse, w.pulseCrowd = w.random.IntN(2) == 0, pick(w.random, 1.0, 1, 3)
 	phone, carrier := &party{end: w.phone("100")}, &party{end: w.carrier("first")}
 	parties := []*party{phone, carrier}
 	for _, p := range parties {
@@ -150,4 +153,24 @@ func TestCallThatWasLiveInAnUpgradeKeepsItsBillThroughALaterCrash(t *testing.T) 
 		w.wait(time.Minute)
 		expect(w, "that it is at most 30 s short", went.Sub(w.recordOf(a).EndedAt) <= liveness.ProofAge, true)
 	})
+}
+
+func TestSilentLegsThatTakeTurnsAtPulsesAreBilledToTheirLastAndSeldomSaved(t *testing.T) {
+	for _, crowd := range []float64{1.5, 10} {
+		scripted(t, func(w *world) {
+			w.trunksPulse, w.pulseCrowd = true, crowd
+			carrier, turn := w.carrier("first"), time.Duration(crowd*float64(700*time.Millisecond))
+			a, b := w.connect(w.phone("100"), outside, carrier)
+			b.Hold(true)
+			w.wait(20 * time.Second)
+			saves, probes := w.saves, len(carrier.Requests(sipgo.OPTIONS))
+			w.wait(2 * time.Minute)
+			expect(w, "that it is saved at most every 20 s", w.saves-saves <= 6, true)
+			expect(w, "that it keeps to its turns", len(carrier.Requests(sipgo.OPTIONS))-probes <= int(2*time.Minute/turn)+1, true)
+			b.State = calltest.Down
+			went := w.now
+			w.wait(turn)
+			expect(w, "that it is billed to its last turn", went.Sub(w.recordOf(a).EndedAt) <= turn, true)
+		})
+	}
 }

@@ -78,6 +78,8 @@ type world struct {
 	turnEvery   time.Duration
 	lastTurn    time.Time
 	trunksPulse bool // Every silent call of a trunk has a place for frequent probes.
+	// pulseCrowd, if set, is how many dialogs share each place for pulses.
+	pulseCrowd float64
 	// stays has until when each address has been asked to stay.
 	stays map[netip.Addr]time.Time
 	// others are the uses of each scope by calls elsewhere.
@@ -258,7 +260,12 @@ func (w *world) Pace(_ string, now time.Time) time.Time {
 	return w.lastTurn
 }
 
-func (w *world) MayPulse(trunk, _ string, _ time.Time) bool { return trunk == "" || w.trunksPulse }
+func (w *world) PulseCrowd(trunk, _ string, _ time.Time) float64 {
+	if trunk == "" || w.trunksPulse {
+		return max(1, w.pulseCrowd)
+	}
+	return 0
+}
 
 func (w *world) Queued(_ string, now time.Time) bool { return w.lastTurn.After(now) }
 

@@ -36,7 +36,7 @@ func (l *Leg) ringCheckAt() time.Time {
 func (s Presence) settleProbe() {
 	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding && !s.Faxing(), s.Now)
 	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
-	s.Life.AllowPulses(!sparing && !s.Faxing() && s.mayPulse())
+	s.Life.AllowPulses(s.pulseCrowd(sparing))
 	if s.View.Level < level.Five {
 		call, _ := CallOfTag(s.LocalTag)
 		s.Life.PutOffRenewal(call, s.Now)
@@ -67,13 +67,17 @@ func (s Presence) settleProbe() {
 	}
 }
 
-// mayPulse reports whether the end may be probed more than once a second. A silent phone always may. Any other end needs one
-// of few places, so that a fault does not multiply the probes of the servers that are left.
-func (s Presence) mayPulse() bool {
-	if s.Trunk == "" && (s.Life.Silent() || !s.Life.Rerouted) {
-		return true
+// pulseCrowd is for AllowPulses. A silent phone has a place of its own. Other ends share a few, so that a fault does not
+// multiply the probes of the servers that are left.
+func (s Presence) pulseCrowd(sparing bool) float64 {
+	switch {
+	case sparing || s.Faxing():
+	case s.Trunk == "" && (s.Life.Silent() || !s.Life.Rerouted):
+		return 1
+	case s.State == Up && s.Life.WantsPulses():
+		return s.Trunks.PulseCrowd(s.Trunk, s.LocalTag, s.Now)
 	}
-	return s.State == Up && s.Life.WantsPulses() && s.Trunks.MayPulse(s.Trunk, s.LocalTag, s.Now)
+	return 0
 }
 
 // turnsQueued reports whether re-INVITEs wait for the end's carrier. A probe that joined them would hold up ends without audio.

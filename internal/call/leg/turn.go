@@ -86,8 +86,9 @@ type Trunks interface {
 	Pace(trunk string, now time.Time) time.Time
 	// Queued reports whether a turn that has been taken is still to come.
 	Queued(trunk string, now time.Time) bool
-	// MayPulse reports whether a silent dialog has one of the trunk's few places for frequent probes. It keeps that by asking.
-	MayPulse(trunk, dialog string, now time.Time) bool
+	// PulseCrowd returns how many silent dialogs take turns at each of the trunk's few places for frequent probes, or 0 if it
+	// has none. A dialog counts for as long as it asks.
+	PulseCrowd(trunk, dialog string, now time.Time) float64
 }
 
 // Allocation asks for an anchor on the holder of Near, or on the owner if Near is unset or unreachable.

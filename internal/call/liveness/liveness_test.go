@@ -344,7 +344,7 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 		{"its connection is found to be gone", 10.3, func(s *story) { s.answers(10); s.Disconnect(at(12)) }},
 		{"its anchor moves", 12.05, func(s *story) { s.audio(10, 10); s.ask(10.9); s.InterruptReports(Outage{at(11), at(11.5)}) }},
 		{"its anchor moves just after a report", 11.4, func(s *story) { s.audio(10, 10); s.MoveAnchor(Outage{at(9.55), at(10.05)}) }},
-		{"its address is gone", 10.7, func(s *story) { s.Reroute(); s.answers(10); s.AllowPulses(true) }},
+		{"its address is gone", 10.7, func(s *story) { s.Reroute(); s.answers(10); s.AllowPulses(1) }},
 		{"its address is gone, and it has no place for pulses", 38, func(s *story) { s.Reroute(); s.answers(10) }},
 	} {
 		s := &story{Watch: &Watch{}}

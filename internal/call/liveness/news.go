@@ -41,7 +41,11 @@ func (w *Watch) summary() summary {
 		s.verdicts[by] = echoes.Verdict
 	}
 	if w.Silence == Unwatched {
-		s.lastSign = txn.Latest(w.Seen, w.stack.last()).Truncate(txn.T1)
+		step := txn.T1
+		if w.pulse.every > probeOften && w.pulse.replies { // Its turns cost no more saves than probes would.
+			step = ProbeAfter
+		}
+		s.lastSign = txn.Latest(w.Seen, w.stack.last()).Truncate(step)
 	}
 	return s
 }

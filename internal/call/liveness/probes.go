@@ -184,7 +184,7 @@ func (w *Watch) probeDue(sparing bool) time.Time {
 		// Only a message shows that its connection outlived the move, and has the new holder watch that for stalls.
 		return w.movedAt.Add(reportGrace)
 	case w.pulses(sparing):
-		return txn.Latest(w.Seen, asked).Add(probeOften)
+		return txn.Latest(w.Seen, asked).Add(w.pulse.every)
 	}
 	return txn.Latest(w.Seen, asked).Add(w.probeWait())
 }
@@ -194,7 +194,7 @@ func (w *Watch) probeWait() time.Duration {
 	case w.audio.flowing(): // Its reports should come long before that.
 		return ProbeAfter
 	case w.probes.waited > 0 || !w.audio.quiet() || w.stack.acceptsAny() && w.audio.silent():
-		if w.Rerouted && (w.pulse.allowed || w.Touch() != InTouch) {
+		if w.Rerouted && (w.pulse.every == probeOften || w.Touch() != InTouch) {
 			return probePaused
 		}
 		return ProbeAfter
@@ -208,7 +208,7 @@ func (w *Watch) probeWait() time.Duration {
 func (w *Watch) Probe(sparing bool) (reinvite bool) {
 	p, wait := &w.probes, w.probeWait()
 	if w.pulse.next = w.pulses(sparing); w.pulse.next {
-		p.waited += probeOften
+		p.waited += w.pulse.every
 	} else {
 		p.waited += wait
 	}

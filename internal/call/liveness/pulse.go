@@ -11,7 +11,7 @@ import (
 // A fault may take every copy of an end's BYE. Nothing then tells whether a silent end hung up in the fault, or had vanished
 // before it. So it gets a pulse every probeOften: OPTIONS, or an empty INFO if it does not take that.
 type pulse struct {
-	allowed  bool
+	every    time.Duration // Zero if it gets none.
 	pending  wiretime.Time // When the first left that is unanswered, if the end has answered others.
 	trip     time.Duration // About the longest that its last few answers took.
 	next     bool          // The next OPTIONS is one.
@@ -96,10 +96,12 @@ const (
 	Unwatched                // Nothing would, until its next probe.
 )
 
-// AllowPulses says whether the end may be asked so often.
-func (w *Watch) AllowPulses(allowed bool) {
-	allowed = allowed && w.pulse.overdue < overduePulses
-	switch w.pulse.allowed = allowed; {
+// AllowPulses says how many ends take turns at each pulse, or with 0 that the end gets none. One that takes turns is Unwatched.
+func (w *Watch) AllowPulses(crowd float64) {
+	if w.pulse.every = time.Duration(crowd * float64(probeOften)); w.pulse.overdue >= overduePulses || w.pulse.every >= ProbeAfter {
+		w.pulse.every = 0
+	}
+	switch allowed := w.pulse.every == probeOften; {
 	case !w.Answered() || !w.GoneBy.IsZero() || w.Touch() != InTouch:
 	case !w.audio.silent():
 		w.Silence = NotSilent
@@ -117,7 +119,7 @@ func (w *Watch) AllowPulses(allowed bool) {
 // pulses reports whether the next probe is a pulse.
 func (w *Watch) pulses(sparing bool) bool {
 	p := &w.pulse
-	return p.allowed && (p.seq == 0 || p.replies) && w.WantsPulses() && !sparing && w.Touch() == InTouch
+	return p.every > 0 && (p.seq == 0 || p.replies) && w.WantsPulses() && !sparing && w.Touch() == InTouch
 }
 
 // WantsPulses reports whether nothing else would date the end's leaving. The BYE of one that is Rerouted may go to an

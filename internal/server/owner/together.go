@@ -101,10 +101,10 @@ func (p *sharedPorts) Pace(trunk string, now time.Time) time.Time {
 	return p.Trunks.Pace(trunk, now)
 }
 
-func (p *sharedPorts) MayPulse(trunk, dialog string, now time.Time) bool {
+func (p *sharedPorts) PulseCrowd(trunk, dialog string, now time.Time) float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.Trunks.MayPulse(trunk, dialog, now)
+	return p.Trunks.PulseCrowd(trunk, dialog, now)
 }
 
 func (p *sharedPorts) Queued(trunk string, now time.Time) bool {

@@ -54,7 +54,7 @@ type Manager struct {
 	waiting   map[string]*exchange   // By branch.
 	turns     map[string][]time.Time // Each trunk's turns from this server's share, in order, since a second ago.
 	borrowing borrowing
-	pulsed    map[string]pulsed
+	pulsed    map[string]*pulsed
 	paused    bool
 }
 
@@ -62,7 +62,7 @@ type Manager struct {
 func New(cfg Config) *Manager {
 	return &Manager{
 		cfg: cfg, view: &cluster.View{}, held: map[netip.Addr]cluster.Address{},
-		lines: map[string]*line{}, waiting: map[string]*exchange{}, turns: map[string][]time.Time{}, pulsed: map[string]pulsed{},
+		lines: map[string]*line{}, waiting: map[string]*exchange{}, turns: map[string][]time.Time{}, pulsed: map[string]*pulsed{},
 	}
 }
 

@@ -12,35 +12,49 @@ const (
 	usualPulsed = 64
 	// A carrier that limits our requests gets one dialog pulsed for so many a second. That takes a quarter of them.
 	ratePerPulsed = 6
-	// pulseKept is how long a dialog keeps its place without asking again.
+	// pulseKept is how long a dialog keeps its share without asking again, if it has a whole place.
 	pulseKept = 3 * time.Second
+	// Each change between a whole place and a share costs its call a save. So places stay shared for sharedFor, at leastShared.
+	sharedFor, leastShared = time.Minute, 1.01
 )
 
-// pulsed has the time at which each of a trunk's dialogs last asked for its place.
-type pulsed map[string]time.Time
+// pulsed are the dialogs of one trunk that want pulses.
+type pulsed struct {
+	askedAt     map[string]time.Time
+	sweepAt     time.Time
+	sharedUntil time.Time
+}
 
-// MayPulse reports whether one of the trunk's dialogs may be probed more than once a second. Phones share the places of
-// the empty name.
-func (m *Manager) MayPulse(name, dialog string, now time.Time) bool {
+// PulseCrowd returns how many of the trunk's silent dialogs take turns at each of its places for frequent probes. That is at least 1, or
+// 0 if it has no places. A dialog counts for as long as it asks. Phones share the places of the empty name.
+func (m *Manager) PulseCrowd(name, dialog string, now time.Time) float64 {
 	if m.dir == nil {
-		return false
+		return 0
 	}
 	spec, known := m.dir.Trunk(name)
-	if !known && name != "" {
-		return false
+	places := m.mostPulsed(spec)
+	if !known && name != "" || places == 0 {
+		return 0
 	}
 	if m.pulsed[name] == nil {
-		m.pulsed[name] = pulsed{}
+		m.pulsed[name] = &pulsed{askedAt: map[string]time.Time{}}
 	}
-	places, most := m.pulsed[name], m.mostPulsed(spec)
-	if delete(places, dialog); len(places) >= most {
-		maps.DeleteFunc(places, func(_ string, at time.Time) bool { return now.Sub(at) > pulseKept })
+	return m.pulsed[name].crowd(dialog, places, now)
+}
+
+func (p *pulsed) crowd(dialog string, places int, now time.Time) float64 {
+	if p.askedAt[dialog] = now; !now.Before(p.sweepAt) {
+		kept := min(pulseKept*time.Duration(1+len(p.askedAt)/places), sharedFor)
+		maps.DeleteFunc(p.askedAt, func(_ string, at time.Time) bool { return now.Sub(at) > kept })
+		p.sweepAt = now.Add(time.Second)
 	}
-	if len(places) >= most {
-		return false
+	if len(p.askedAt) > places {
+		p.sharedUntil = now.Add(sharedFor)
 	}
-	places[dialog] = now
-	return true
+	if now.Before(p.sharedUntil) {
+		return max(leastShared, float64(len(p.askedAt))/float64(places))
+	}
+	return 1
 }
 
 // mostPulsed returns this server's number of places.

@@ -56,13 +56,16 @@ func (w *world) cutUplink(length time.Duration, bothWays bool) {
 	})
 }
 
+var ourFaults = map[string]func(*world, time.Duration){
+	"survived": (*world).suspend, "inherited": (*world).crash,
+	"cut":  func(w *world, d time.Duration) { w.cutUplink(d, true) },
+	"deaf": func(w *world, d time.Duration) { w.cutUplink(d, false) },
+}
+
 // throughEachFault plays a script with each fault that keeps all ends from the cluster, for 1 s to 5 minutes. The script gets a
 // function that begins the fault, and one that waits until the cluster has had its time after it.
 func throughEachFault(t *testing.T, script func(w *world, begin, outlast func())) {
-	faults := maps.Clone(outages)
-	faults["cut"] = func(w *world, d time.Duration) { w.cutUplink(d, true) }
-	faults["deaf"] = func(w *world, d time.Duration) { w.cutUplink(d, false) }
-	for name, fault := range faults {
+	for name, fault := range ourFaults {
 		for _, seconds := range []time.Duration{1, 3, 7, 20, 28, 31, 32, 33, 35, 37, 40, 64, 65, 125, 300} {
 			t.Run(fmt.Sprint(name, " for ", seconds*time.Second), func(t *testing.T) {
 				scripted(t, func(w *world) {
@@ -224,5 +227,50 @@ func TestAnHeirRingsNobodyAnewAfterALongOutage(t *testing.T) {
 		w.crash(40 * time.Second)
 		w.wait(41 * time.Second)
 		expect(w, "the INVITEs that could ring a phone", plain, 0)
+	})
+}
+
+func TestAnAnswerInAShortFaultOfOursOutlastsTheRingTime(t *testing.T) {
+	for name, fault := range ourFaults {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				callee := w.phone("121")
+				a := w.phone("100").Dial("121")
+				b := w.rings(callee)
+				fault(w, 10*time.Second)
+				w.wait(time.Second)
+				b.Answer()
+				w.wait(12 * time.Second)
+				w.talks(a, b)
+			})
+		})
+	}
+}
+
+func TestNoFaultOfOursTimesAMenuOut(t *testing.T) {
+	throughEachFault(t, func(w *world, begin, outlast func()) {
+		w.withMenus()
+		a := w.carrier("second").Dial(mainNumber)
+		noneRang := w.decoys("102")
+		w.wait(time.Second)
+		begin()
+		outlast()
+		noneRang()
+		expect(w, "the call", a.State, calltest.Up)
+	})
+}
+
+func TestAnEndThatIsHeardIsAskedWhetherItsServerIsCutOff(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		_, b := w.connect(desk, outside, carrier)
+		w.wait(6 * time.Second)
+		desk.Off = true
+		w.wait(2 * time.Second)
+		w.findEnds(cluster.FewSilent)
+		w.until(6*time.Second, func() bool { return len(carrier.Requests(sipgo.INVITE)) > 1 })
+		expect(w, "the carrier's INVITEs", len(carrier.Requests(sipgo.INVITE)), 2)
+		w.wait(40 * time.Second) // Its server goes on probing the phone in vain.
+		expect(w, "the carrier's call", b.State, calltest.Down)
 	})
 }

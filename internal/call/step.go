@@ -61,7 +61,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	unbilled := s.findLeg((*leg.Leg).ListensUnbilled)
 	faults{s}.noteBegun(event)
 	faults{s}.allowForStall(event)
-	faults{s}.allowForCut()
+	faults{s}.allowForCut(event)
 	switch e := event.(type) {
 	case Invited:
 		s.invited(e)

@@ -196,7 +196,7 @@ func (s Presence) tickSession() {
 // unanswered handles a request of ours that timed out, and reports whether the end stays in the call.
 func (s Presence) unanswered() bool {
 	quiet := s.TakenUntil().Sub(s.Life.Known())
-	stays := quiet < liveness.AudibleFor || s.Path.Lost() && s.IsPhone() && quiet < path.ReconnectTime
+	stays := quiet < liveness.AudibleFor || s.Path.Lost() && s.IsPhone() && min(quiet, s.TakenUntil().Sub(s.Life.Back())) < path.ReconnectTime
 	if !stays {
 		s.vanish()
 	}

@@ -253,6 +253,9 @@ func (s Recovery) Sent(at time.Time) {
 	}
 }
 
+// Asked reports whether a request of ours waits for the end's response.
+func (l *Leg) Asked() bool { return l.Out != nil || l.Queue.inFlight() }
+
 // WaitOutCut is RestartTimers while the end's server reaches no end. The wait between an INVITE's copies would else double
 // without limit. A connection repeats a probe by itself, and a re-INVITE behind that would only double an heir's.
 func (s Recovery) WaitOutCut() {

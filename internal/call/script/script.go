@@ -419,6 +419,13 @@ func (s *Script) Unheard(length time.Duration) {
 	}
 }
 
+// WaitOutCut comes before each step in which the caller may be unheard. Its silence then ends no entry and no message.
+func (s *Script) WaitOutCut(now time.Time) {
+	if s.Recording.heard = now; s.Doing() == Gathers && s.Phase == waiting && !s.Verbs[0].Urgent && txn.Due(s.Until, now) {
+		s.Until, s.Entry.checks = now.Add(keyTime), 0
+	}
+}
+
 // Interrupted says that a fault may have held up the caller's keys, or an answer. What waits for them gets more time.
 // Since is zero if the fault's start is unknown.
 func (s *Script) Interrupted(since, now time.Time) {

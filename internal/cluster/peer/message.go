@@ -149,7 +149,10 @@ type ToOwner struct {
 	Told *order.Message `cbor:"150,keyasint,omitempty" level:"2"`
 	// YieldTo asks that the call be handed to that server, for an attended transfer.
 	YieldTo ident.Incarnation `cbor:"7,keyasint,omitempty"`
-	HangUp  bool              `cbor:"8,keyasint,omitempty"`
+	// YieldFor, with YieldTo, is the call that asks. Instead says that the receiver has asked for a call which cannot come soon.
+	YieldFor ident.CallID `cbor:"31,keyasint,omitempty" level:"5"`
+	Instead  bool         `cbor:"32,keyasint,omitempty" level:"5"`
+	HangUp   bool         `cbor:"8,keyasint,omitempty"`
 	// Refused says that the caller has had 503 from a server that did not know of the call's admission.
 	Refused bool `cbor:"9,keyasint,omitempty"`
 	// Hint names agents that seem to be free for a caller in a queue.

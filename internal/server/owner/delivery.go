@@ -15,6 +15,9 @@ import (
 // questions keep coming.
 const firstAskAgain, lastAskAgain = 20 * time.Millisecond, 640 * time.Millisecond
 
+// joinPatience is the wait between questions at which a transfer or a pickup stops waiting for their answer.
+const joinPatience = 160 * time.Millisecond
+
 // delivery holds the rule that no message of this owner's reaches an end once the call has another. The holders of all
 // addresses to which it has written must say that they have nothing left. An owner that hands the call over asks them
 // itself, and runs the call until they have answered. For one that is lost, package takeover asks those of the stored summary.
@@ -92,7 +95,12 @@ func (o *Owner) delivered(c *hosted) bool {
 	}
 	if again {
 		d.askAfter = min(max(2*d.askAfter, o.Allow(firstAskAgain, 1)), lastAskAgain)
-		d.askAgain.Start(o.Loop, d.askAfter, func() { o.run(c) })
+		d.askAgain.Start(o.Loop, d.askAfter, func() {
+			if d.askAfter >= o.Allow(joinPatience, 4) {
+				o.summonAsker(c)
+			}
+			o.run(c)
+		})
 	}
 	return false
 }

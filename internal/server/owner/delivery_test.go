@@ -2,6 +2,7 @@ package owner
 
 import (
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/health"
+	"stayline/internal/server/router"
 	"stayline/internal/sip"
 )
 
@@ -78,5 +80,23 @@ func TestNothingIsWrittenToAConnectionThatAnHeirWouldNotAskAbout(t *testing.T) {
 	stored = d.list(cluster.CallSummary{Ends: []cluster.End{{Signal: second}}})
 	if !slices.Equal(stored.Written, []netip.Addr{first}) || d.prepare([]call.Message{from(first, sip.TLS)}, &stored) {
 		t.Errorf("once the first end has left, the summary has %v", stored.Written)
+	}
+}
+
+func TestACallThatCannotBeHandedOverSoonHasItsAskerCome(t *testing.T) {
+	h := newTwoHolders()
+	h.send(h.call, from(first, sip.TLS))
+	h.Outages = health.NewOutages(h.Env, func(time.Time) {})
+	var summoned []peer.ToOwner
+	h.Router = router.New(router.Config{Env: h.Env, Deliver: func(m peer.ToOwner) bool { summoned = append(summoned, m); return true }})
+	h.call.busy, h.call.heir, h.call.yieldFor = true, 3, "pickup"
+	for range 50 {
+		if h.call.heir != 0 {
+			h.delivered(h.call)
+		}
+		h.clock.Advance(10 * time.Millisecond)
+	}
+	if want := (peer.ToOwner{Call: "pickup", YieldTo: h.Self, Instead: true}); h.call.heir != 0 || len(summoned) != 1 || !reflect.DeepEqual(summoned[0], want) {
+		t.Errorf("after half a second it is bound for server %d, and has sent %+v", h.call.heir, summoned)
 	}
 }

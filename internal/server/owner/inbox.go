@@ -46,7 +46,7 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 	case message.Refused:
 		o.feed(c, call.Refused{})
 	case message.YieldTo != 0:
-		o.yield(c, message.YieldTo)
+		o.askedFor(c, message)
 	}
 }
 

@@ -41,9 +41,29 @@ func (o *Owner) seek(c *hosted, other ident.CallID) {
 			return
 		}
 		c.joinWait.Start(o.Loop, answerTime, ask)
-		o.Router.Route(peer.ToOwner{Call: other, YieldTo: o.Self})
+		o.Router.Route(peer.ToOwner{Call: other, YieldTo: o.Self, YieldFor: c.id})
 	}
 	ask()
+}
+
+// askedFor takes another call's request for this one.
+func (o *Owner) askedFor(c *hosted, request peer.ToOwner) {
+	if request.Instead {
+		if c.joining == nil || request.YieldTo == o.Self {
+			return
+		}
+		o.stopJoining(c) // It asks again where it arrives.
+	}
+	c.yieldFor = request.YieldFor
+	o.yield(c, request.YieldTo)
+}
+
+// summonAsker keeps a call whose handover waits for an end that is out of reach, and has the call that wants it come here.
+func (o *Owner) summonAsker(c *hosted) {
+	if asker := c.yieldFor; asker != "" && !c.offered && !o.Draining() {
+		c.heir, c.yieldFor, c.yieldedAt = 0, "", time.Time{}
+		o.Router.Route(peer.ToOwner{Call: asker, YieldTo: o.Self, Instead: true})
+	}
 }
 
 func (o *Owner) stopSeeking(c *hosted) {

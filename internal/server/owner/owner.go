@@ -124,6 +124,7 @@ type hosted struct {
 	saveDue   bool
 	heir      ident.Incarnation // The server to which the call is handed once it is idle.
 	offered   bool              // Its next save lets the heir claim it.
+	yieldFor  ident.CallID      // The call that has asked for it, if one has.
 	yieldedAt time.Time         // When it was first asked for.
 	offeredAt time.Time         // When it sent a 200 whose ACK has yet to bring the answer.
 	joining   *joining          // Nil unless it waits for another call.

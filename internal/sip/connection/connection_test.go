@@ -29,14 +29,15 @@ func TestAPeerThatAcknowledgesNothingHasTheLimitThatSuitsIt(t *testing.T) {
 		signs   Signs
 		want    time.Duration
 	}{
-		"the only way":           {request(sipgo.INVITE, sip.Packet{}), Signs{}, LastWayLimit},
-		"another flow":           {request(sipgo.BYE, sip.Packet{Spare: true}), Signs{}, StallLimit},
-		"another flow to ring":   {request(sipgo.INVITE, sip.Packet{Spare: true}), Signs{}, InviteLimit},
-		"a host to dial":         {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{}, StallLimit},
-		"a carrier that listens": {request(sipgo.BYE, sip.Packet{}), Signs{Listens: true}, StallLimit},
-		"an address on its way":  {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{Barred: true}, time.Hour},
-		"an outage":              {request(sipgo.BYE, sip.Packet{}), Signs{Excused: true}, time.Hour},
-		"a cut from all ends":    {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{CutOff: true}, time.Hour},
+		"the only way":            {request(sipgo.INVITE, sip.Packet{}), Signs{}, LastWayLimit},
+		"another flow":            {request(sipgo.BYE, sip.Packet{Spare: true}), Signs{}, StallLimit},
+		"another flow to ring":    {request(sipgo.INVITE, sip.Packet{Spare: true}), Signs{}, InviteLimit},
+		"a host to dial":          {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{}, StallLimit},
+		"a carrier that listens":  {request(sipgo.BYE, sip.Packet{}), Signs{Listens: true}, StallLimit},
+		"an address on its way":   {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{Barred: true}, time.Hour},
+		"an outage":               {request(sipgo.BYE, sip.Packet{}), Signs{Excused: true}, time.Hour},
+		"a cut from all ends":     {request(sipgo.BYE, sip.Packet{}), Signs{CutOff: true}, time.Hour},
+		"a host to dial in a cut": {request(sipgo.BYE, sip.Packet{Dial: "host"}), Signs{CutOff: true}, StallLimit},
 	} {
 		w, lasted := newWorld(t, 0), time.Duration(0)
 		w.write(c.message)

@@ -28,7 +28,6 @@ type watch struct {
 	// owedSince is since when the peer has owed an ACK and stayed at oldest; 0 if it owes none.
 	owedSince clock.Boot
 	oldest    uint32
-	cutAt     clock.Boot // The last check at which the server was cut off.
 	// While probing, the kernel asks the peer every second, until it has received more than so many segments.
 	probing  bool
 	segments uint32
@@ -68,7 +67,7 @@ type Signs struct {
 	// Barred says that the peer could get nothing, or not answer, since the last check. Excused says that it may be
 	// backing off from an outage of ours.
 	Barred, Excused bool
-	// CutOff says that no other peer answers either.
+	// CutOff says that no other peer answers either, or has only just begun to.
 	CutOff bool
 	// Listens says that the peer is known to take new connections.
 	Listens bool
@@ -89,10 +88,8 @@ func (m *Machine) Check(now clock.Boot, signs Signs) (next time.Duration) {
 	} else {
 		w.owedSince = 0
 	}
-	if signs.CutOff {
-		w.cutAt = now
-	}
-	if left <= 0 && !signs.Excused && (w.cutAt == 0 || now.Sub(w.cutAt) >= StallLimit) {
+	// One that we can open again gains nothing by waiting out a cut, and its own silence may be all that looks like one.
+	if left <= 0 && !signs.Excused && (!signs.CutOff || w.dialable || signs.Listens) {
 		return 0
 	}
 	return next

@@ -153,7 +153,7 @@ func watchForGap(c *stream, heard clock.Boot, check int, before uint32) {
 		segments := c.wire.info().Segs_in
 		switch misses := c.wire.missesBytes(); {
 		case !c.isOpen() || c.site.ctx.Err() != nil:
-		case c.site.t.excusesPeers():
+		case c.site.t.excusesPeers() || c.site.t.cuts.excuses():
 			watchForGap(c, heard, check, segments)
 		case misses && check > 1:
 			c.resetForGap()

@@ -32,7 +32,11 @@ func (t *Transport) lastOutage() (from, to clock.Boot, over bool) {
 // back off for up to as long again.
 func (t *Transport) excusesPeers() bool {
 	from, to, over := t.lastOutage()
-	return !over || to != 0 && clock.BootNow().Sub(to) < min(to.Sub(from), longestBackOff)+messageTimeout
+	return !over || mayBackOff(from, to, clock.BootNow())
+}
+
+func mayBackOff(from, to, now clock.Boot) bool {
+	return to != 0 && now.Sub(to) < min(to.Sub(from), longestBackOff)+messageTimeout
 }
 
 // arrived follows a read of bytes that came at the given time.

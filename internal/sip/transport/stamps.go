@@ -73,6 +73,9 @@ func (t *Transport) watchClock() {
 			followed = to
 			t.group.Go(func() { t.findBackOffs(from) })
 		}
+		if from := t.cuts.note(t.cfg.CutOff != nil && t.cfg.CutOff(), clock.BootNow()); from != 0 {
+			t.group.Go(func() { t.findBackOffs(from) })
+		}
 	}
 }
 

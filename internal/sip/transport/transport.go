@@ -124,6 +124,7 @@ type Transport struct {
 
 	registering, connecting *crowd
 	pauses, outages         pauses
+	cuts                    cuts
 	holdUps                 holdUps
 	started                 clock.Boot
 	// closing has the *site of each address that has been released, until its connections are closed.

@@ -50,7 +50,7 @@ func (w *watch) probe(replaced bool) {
 func (w *watch) check() {
 	c, t := w.stream, w.stream.site.t
 	listens := t.cfg.Listens != nil && c.wire.waiting() > 0 && c.isCarriers() && t.cfg.Listens(c.flow.Remote.Addr())
-	if w.dead(connection.Signs{Barred: !c.site.drawn(), CutOff: t.cfg.CutOff != nil && t.cfg.CutOff(), Excused: t.excusesPeers(), Listens: listens}) {
+	if w.dead(connection.Signs{Barred: !c.site.drawn(), CutOff: t.cuts.excuses(), Excused: t.excusesPeers(), Listens: listens}) {
 		t.cfg.Log.Info("resetting a connection whose peer acknowledges nothing", "remote", c.flow.Remote)
 		c.close()
 	}

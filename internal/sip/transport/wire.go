@@ -263,7 +263,7 @@ func (w *wire) Read(p []byte) (int, error) {
 func (w *wire) excused(err error) bool {
 	c := w.stream
 	return errors.Is(err, os.ErrDeadlineExceeded) && c.isOpen() && ask(c, (*connection.Machine).Standing) != connection.Stranger &&
-		c.site.ctx.Err() == nil && (c.site.t.excusesPeers() || c.backsOff())
+		c.site.ctx.Err() == nil && (c.site.t.excusesPeers() || c.site.t.cuts.excuses() || c.backsOff())
 }
 
 // Write is for the TLS handshake, whose bytes need no mark.

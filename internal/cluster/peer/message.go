@@ -155,6 +155,8 @@ type ToOwner struct {
 	HangUp   bool         `cbor:"8,keyasint,omitempty"`
 	// Refused says that the caller has had 503 from a server that did not know of the call's admission.
 	Refused bool `cbor:"9,keyasint,omitempty"`
+	// Heard says that the message is replayed, and that its call has sent something since it first came.
+	Heard bool `cbor:"-"`
 	// Hint names agents that seem to be free for a caller in a queue.
 	Hint *queue.Hint `cbor:"120,keyasint,omitempty" level:"2"`
 }

@@ -252,7 +252,7 @@ func (r *Router) takeBack(lost func(kept) bool) {
 	r.kept = slices.Insert(r.kept, 0, again...)
 	for i, k := range r.kept {
 		if lost(k) {
-			r.kept[i].to = 0
+			r.kept[i].to, r.kept[i].message.Heard = 0, k.message.Heard || k.to != 0 && r.Routes.heardSince(k.message.Call, k.at)
 		}
 	}
 }

@@ -140,7 +140,7 @@ func (r *Router) Route(message peer.ToOwner) {
 	}
 	switch owner, known := r.Routes.Owner(message.Call); {
 	case message.Answer != nil: // A new owner asks for itself.
-	case message.SIP != nil && message.SIP.Caller != nil:
+	case message.SIP != nil && message.SIP.Caller != nil && !message.Heard:
 		r.Admit(message)
 	case message.YieldTo != 0: // The server that asks must itself learn if the call is over.
 		r.LookUp(message)
@@ -313,6 +313,7 @@ func (r *Router) ownerless(message peer.ToOwner) {
 
 func (r *Router) stray(message peer.ToOwner) {
 	switch {
+	case message.Heard && !isBye(message.SIP): // Another response would contradict the first. A BYE gets 200 in any case.
 	case call.RetryID(message.Call, message.SIP.Message) != message.Call:
 		r.TryAgain(message, "")
 	case message.SIP.Challenge != nil:

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part/parttest"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/siptest"
 )
 
@@ -250,5 +251,23 @@ func TestALateCopyOfAnAnswerFollowsItsFirst(t *testing.T) {
 	r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: answer, At: r.Now()}})
 	if !slices.Equal(dates, []time.Time{first, r.Now()}) {
 		t.Errorf("the owner is sent copies from %v", dates)
+	}
+}
+
+func TestAReplayGivesARequestOfAnEndedCallNoSecondResponse(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		r, admitted := newRig(), 0
+		r.Admit = func(peer.ToOwner) { admitted++ }
+		invite := sipgo.NewRequest(sipgo.INVITE, sipgo.Uri{})
+		invite.AppendHeader(&sipgo.CSeqHeader{SeqNo: 1, MethodName: sipgo.INVITE})
+		r.Tell(heir, peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: invite, Data: []byte("INVITE"), Caller: &auth.Caller{Trunk: "carrier"}, At: r.Now()}})
+		if r.loop.Advance(time.Second); answered {
+			r.Routes.Learn("call", heir, 1)
+		}
+		r.View.Servers[heir], r.head = cluster.Server{Incarnation: heir, Fenced: true}, cluster.Head{Gone: true}
+		r.Gap(heir)
+		if r.loop.Advance(time.Second); (admitted == 0) != answered {
+			t.Errorf("answered %v: it is taken for %d new calls", answered, admitted)
+		}
 	}
 }

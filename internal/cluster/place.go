@@ -63,6 +63,16 @@ func (s Server) CanServe(address Address) bool {
 	return s.Draws(address) && s.Unrouted != inet.FamilyName(address.IP)
 }
 
+// Confined reports whether a loss could leave an address with servers that cannot draw it.
+func (v *View) Confined(address Address) bool {
+	for _, server := range v.Servers {
+		if !server.Fenced && !server.Draws(address) {
+			return true
+		}
+	}
+	return address.Fixed
+}
+
 // CanMove reports whether any live server but its holder could serve an address.
 func (v *View) CanMove(address Address) bool {
 	for _, server := range v.Servers {

@@ -36,6 +36,8 @@ type carrierWay struct {
 	silentSince, outdoneAt time.Time
 	// pinged says that a ping has been answered during that silence, so that none can show its end.
 	pinged bool
+	// pinned says that it was last asked from the trunk's own address.
+	pinned bool
 }
 
 // NoteAnchor is called for each report of a carrier's anchor.
@@ -117,8 +119,12 @@ func (r *Reach) askAnchored(w *carrierWay, trunk string) {
 		turn++
 	}
 	w.flow, w.askedAt, w.cseq, w.missed = flows[turn%len(flows)], r.Now(), w.cseq+1, w.missed+1
-	pinned, silent := r.sendsFrom(w.flow.Local.Addr()), !w.silentSince.IsZero()
-	if !pinned {
+	pinned := r.sendsFrom(w.flow.Local.Addr())
+	if w.pinned && !pinned { // It may answer no other.
+		w.answers, w.silentSince = false, time.Time{}
+	}
+	silent := !w.silentSince.IsZero()
+	if w.pinned = pinned; !pinned {
 		w.flow.Local = netip.AddrPortFrom(w.local, w.flow.Local.Port())
 	}
 	w.silentSince = cmp.Or(w.silentSince, r.Now())

@@ -80,3 +80,16 @@ func TestAServerWithoutAnAddressTrustsAPingOnlyIfTheCutStoppedThose(t *testing.T
 		}
 	}
 }
+
+func TestACarrierThatHasAnsweredOnlyItsTrunksAddressIsNotMissedFromAnother(t *testing.T) {
+	pings := false
+	o := anchoring(t, sip.UDP, &pings)
+	elsewhere := o.Reach.Trunks
+	o.Reach.Trunks = over{o, sip.Flow{Local: four, Remote: carrier.Remote}}
+	o.loop.Advance(5 * time.Second)
+	o.Reach.Trunks = elsewhere
+	o.cutCarrier(true)
+	if o.loop.Advance(5 * time.Second); len(o.Entry.Misses) > 0 {
+		t.Errorf("it misses %v", o.Entry.Misses)
+	}
+}

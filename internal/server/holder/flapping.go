@@ -17,8 +17,10 @@ const mostMoves = 2
 type Flaps struct{ of map[netip.Addr]*recentMoves }
 
 type recentMoves struct {
-	epoch ident.Epoch
-	at    []time.Time // The last few, oldest first.
+	epoch   ident.Epoch
+	holder  ident.Incarnation
+	faultAt time.Time   // Of the last move that a fault caused.
+	at      []time.Time // The last few, oldest first.
 }
 
 func (f *Flaps) note(view *cluster.View, now time.Time) {
@@ -31,14 +33,17 @@ func (f *Flaps) note(view *cluster.View, now time.Time) {
 			moves = &recentMoves{epoch: address.Epoch}
 			f.of[ip] = moves
 		}
-		for ; moves.epoch < address.Epoch; moves.epoch++ {
+		if moves.epoch < address.Epoch && (!address.Planned || address.Refusals > 0 || view.Servers[moves.holder].Standing == cluster.Unanswered) {
+			moves.faultAt = now
+		}
+		for moves.holder = address.Holder; moves.epoch < address.Epoch; moves.epoch++ {
 			moves.at = append(moves.at[max(0, len(moves.at)-mostMoves):], now)
 		}
 	}
 }
 
-// mustRest reports whether an address that a fault has brought here would flap by going home. The window began at since.
+// mustRest reports whether an address that a fault has lately moved would flap by going home. The window began at since.
 func (f *Flaps) mustRest(address cluster.Address, since time.Time) bool {
 	moves := f.of[address.IP]
-	return !address.Planned && moves != nil && len(moves.at) > mostMoves && moves.at[0].After(since)
+	return moves != nil && moves.faultAt.After(since) && len(moves.at) > mostMoves && moves.at[0].After(since)
 }

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -68,6 +69,34 @@ func TestAnAddressThatFaultsKeepMovingRestsBeforeItGoesHome(t *testing.T) {
 		}
 		if !goesHomeAfter(6 * time.Second) {
 			t.Errorf("%s: it stays when the first fault is three minutes old", mode)
+		}
+	}
+}
+
+func TestAnAddressRestsWhereverAFaultIsAmongItsLastMoves(t *testing.T) {
+	drain, crash, refusal := cluster.Address{Planned: true}, cluster.Address{}, cluster.Address{Planned: true, Refusals: 1}
+	for name, c := range map[string]struct {
+		moves    []cluster.Address
+		standing cluster.Standing
+		rests    bool
+	}{
+		"drains alone":           {[]cluster.Address{drain, drain, drain}, cluster.Steady, false},
+		"a drain after a crash":  {[]cluster.Address{crash, drain, drain}, cluster.Steady, true},
+		"it is not served":       {[]cluster.Address{drain, drain, refusal}, cluster.Steady, true},
+		"its phones are cut off": {[]cluster.Address{drain, drain, drain}, cluster.Unanswered, true},
+	} {
+		v4 := netip.MustParseAddr("192.0.2.1")
+		var flaps Flaps
+		var address cluster.Address
+		now := time.Unix(1000, 0)
+		for i, move := range append([]cluster.Address{drain}, c.moves...) {
+			address, address.IP, address.Holder, address.Epoch = move, v4, 1, ident.Epoch(i+1)
+			flaps.note(&cluster.View{
+				Servers: map[ident.Incarnation]cluster.Server{1: {Standing: c.standing}}, Addresses: map[netip.Addr]cluster.Address{v4: address},
+			}, now)
+		}
+		if flaps.mustRest(address, now.Add(-time.Minute)) != c.rests {
+			t.Errorf("%s: it rests: %t", name, !c.rests)
 		}
 	}
 }

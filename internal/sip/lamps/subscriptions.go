@@ -242,7 +242,7 @@ func (s *subscriptions) subscribe(request *sipgo.Request, flow sip.Flow) {
 	case sub != nil && asked.Dialog.NextRemote < sub.Dialog.NextRemote:
 		s.Send(sip.Reply(request, flow, sipgo.StatusInternalServerError, "CSeq Out Of Order"))
 	default:
-		if asked.Epoch = held.Epoch; held.Fixed {
+		if asked.Epoch = held.Epoch; s.view.Confined(held.Address) {
 			asked.Interval = min(asked.Interval, fixedInterval)
 		}
 		sign := registrar.SignOf(request, flow, asked.subscriber().Tenant, asked.Subscriber)

@@ -13,6 +13,9 @@ A cut of every server's uplink was different. Calls went on taking steps, and we
 Two things were wrong at first. The wait between a re-INVITE's copies doubles, so with its timer restarted it grew past a minute, and a hang-up in the cut was found late. It is now held to 4 s.
 And in a cut of only the way back [our own probe ended the call](bugs/outage-one-way-cut-ends-probed-calls.md).
 
+Testers then found three timers that had been left out: [a ring time](bugs/outage-answer-in-cut-taken-for-no-answer.md), [a menu's and a mailbox's](bugs/outage-cut-ends-calls-in-menu-and-mailbox.md), and [a phone's own TCP](bugs/outage-cut-clears-phone-that-backs-off.md).
+They also found two silences that pass for a cut: [a phone that has gone](bugs/outage-gone-phone-taken-for-cut.md) and [a dead connection](bugs/trunks-dead-connection-taken-for-cut.md).
+
 A server cannot tell a cut from the loss of all its ends. So calls wait for 10 minutes at most, which is twice the longest fault that the tests play.
 A callee that has not responded at all is not waited for, since its call is better served by the next that can be tried.
 

@@ -1,6 +1,12 @@
 package call
 
-import "stayline/internal/call/leg"
+import (
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/script"
+	"stayline/internal/media"
+)
 
 func (c *call) Acknowledge(env *Env, e Received) []Message {
 	l := c.legOf(e.Message)
@@ -18,7 +24,11 @@ func (c *call) Reauthenticate(env *Env, e Received) []Message {
 
 func (c *call) Reassure(env *Env, e Received) []Message {
 	c.undo(env, e)
-	return c.aheadOfStep(env, e, leg.Inbox.Reassure)
+	answers := c.aheadOfStep(env, e, leg.Inbox.Reassure)
+	if len(answers) > 0 && e.Message.CSeq().MethodName == sipgo.INFO && c.Script.has(c.legOf(e.Message)) {
+		c.Script.Press(string(media.Gap), script.ByInfo, env.Now) // The keys before it must not pass for a whole number.
+	}
+	return answers
 }
 
 // aheadOfStep lets a leg act on a message while the call waits for a save.

@@ -35,3 +35,18 @@ func TestKeysAreTakenFromAPhoneThatCountsItsRequestsInTwos(t *testing.T) {
 		noneRang()
 	})
 }
+
+func TestKeysThatAStallHasRefusedSpoilTheEntry(t *testing.T) {
+	w := newWorld(t, none, -1)
+	w.withMenus()
+	noneRang, caller := w.decoys("100", "210", "10"), w.phone("101")
+	a := caller.Dial("500")
+	w.told(a, "main")
+	w.signal(a, "210")
+	last := w.intercept(caller, func() { w.signal(a, "0") })
+	h := w.calls()[0]
+	w.apply([]*hosted{h}, call.Effects{Send: h.machine.Reassure(w.env(), last)})
+	w.feed(h, last)
+	w.told(a, "enter_again")
+	noneRang()
+}

@@ -68,7 +68,7 @@ func TestLateSoundIsMergedIntoAMessageWhichIsThenNewAgain(t *testing.T) {
 	s.bring(middle)
 	s.bring(first, middle, last)
 	whole := c.heard()
-	if state := must(s.State(t.Context(), whole.Box)); whole.Folder != mailbox.New || state.New != 1 || state.Saved != 0 || must(s.Used(t.Context(), whole.Box.Tenant)) != int64(len(c.said)) {
+	if state := must(s.State(t.Context(), whole.Box)); whole.Folder != mailbox.New || !whole.Merged || state.New != 1 || state.Saved != 0 || must(s.Used(t.Context(), whole.Box.Tenant)) != int64(len(c.said)) {
 		t.Errorf("the message is %+v in %+v", whole, state)
 	}
 	s.awaitDisks(1, 0)

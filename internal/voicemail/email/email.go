@@ -151,8 +151,11 @@ func (s *Sender) compose(to string, m mailbox.Message, audio []byte) (*mail.Msg,
 		return nil, err
 	}
 	sender := letter.GetFrom()[0].Address
-	// A repeat has the same id, but not a message that has got more sound since.
-	letter.SetMessageIDWithValue(fmt.Sprintf("%s.%.8s%s", m.File.ID, m.File.Sum, sender[strings.LastIndex(sender, "@"):]))
+	id := m.File.ID.String() // A repeat has the same, but not a message that has got more sound since.
+	if m.Merged {
+		id += "." + m.File.Sum
+	}
+	letter.SetMessageIDWithValue(id + sender[strings.LastIndex(sender, "@"):])
 	letter.SetDateWithValue(m.At.UTC())
 	letter.SetGenHeader("Auto-Submitted", "auto-generated") // RFC 3834: nobody answers it with an out-of-office note.
 	letter.Subject("Voice message from " + caller)

@@ -39,7 +39,7 @@ func TestEachKindOfConnectionCarriesTheSound(t *testing.T) {
 			nettest.Must(t, send(t.Context(), server.Config, "Zoë"))
 			mail := server.Mails()[0]
 			if mail.Subject != "Voice message from Zoë (+12025550100)" || !bytes.Equal(mail.Sound, sounds.WAV(audio)) || mail.Attachments[0].ContentType != "audio/wav" ||
-				mail.MessageID != "0123456789abcdef01234567-0.0f30c445@pbx.example" || !strings.Contains(mail.Text, "Length: 3s") {
+				mail.MessageID != "0123456789abcdef01234567-0@pbx.example" || !strings.Contains(mail.Text, "Length: 3s") {
 				t.Errorf("%+.80v", mail)
 			}
 		})

@@ -27,6 +27,8 @@ type Message struct {
 	At       time.Time   `cbor:"4,keyasint" level:"2"`
 	From     string      `cbor:"5,keyasint,omitempty" level:"2"`
 	FromName string      `cbor:"6,keyasint,omitempty" level:"2"`
+	// Merged says that it has got late sound.
+	Merged bool `cbor:"7,keyasint,omitempty" level:"5"`
 }
 
 // TenantsMessages is the prefix of the keys of all of a tenant's messages.
@@ -104,7 +106,7 @@ func (m Message) Replace(file sounds.File, now time.Time, reached level.Level) n
 	if reached < level.Five { // An older build that has read the message would write its old file back, but not under a new key.
 		m.At = m.At.Add(time.Millisecond)
 	}
-	m.File, m.Folder = file, New
+	m.File, m.Folder, m.Merged = file, New, reached >= level.Five
 	txn.Put = append(txn.Put, m.note(), m.mail(now))
 	sounds.Keep(&txn, file, m.Key())
 	m.count(&txn, 1)

@@ -1,7 +1,6 @@
 package call
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -147,7 +146,10 @@ func (r *recorder) seat(s *step, now talkers) bool {
 		if !r.owns(l) {
 			continue
 		}
-		if r.At = cmp.Or(r.At, id); !slices.Contains(r.Draft.Parties, l.Party.String()) {
+		if r.At == 0 || s.leg(r.At).Trunk != "" && l.Trunk == "" { // A silent carrier's anchor is moved, and the next cannot tell its pause from a loss.
+			r.At = id
+		}
+		if !slices.Contains(r.Draft.Parties, l.Party.String()) {
 			r.Draft.Parties = append(r.Draft.Parties, l.Party.String())
 		}
 	}

@@ -29,3 +29,12 @@ func TestARecordingKeepsWhatIsSaidWhileATransferIsBeingSaved(t *testing.T) {
 		near(w, "the end", made.Ended().Sub(parted).Milliseconds(), 0)
 	})
 }
+
+func TestACallIsRecordedAtItsPhonesAnchorWhichNoSilenceMoves(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.recordCalls(directory.RecordAlways)
+		_, desk := w.connect(w.carrier("second"), reception, w.phone("100"))
+		spec, _ := w.anchorOf(desk)
+		expect(w, "whether it records the callee's channel", spec.Track.Runs() && spec.Track.Channel == 1, true)
+	})
+}

@@ -124,7 +124,7 @@ components:
         from:
           type: string
         gaps:
-          description: The stretches in which the file lacks speech.
+          description: The stretches in which the file lacks speech, or may if the reason is doubt.
           items:
             $ref: "#/components/schemas/ListedGap"
           type:
@@ -699,6 +699,7 @@ components:
             - excluded
             - codec
             - lost
+            - doubt
           type: string
       required:
         - offset_ms

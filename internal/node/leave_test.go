@@ -5,6 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"stayline/internal/base/config"
+	"stayline/internal/cluster/address"
 )
 
 func TestAStopWaitsForCarriersTurns(t *testing.T) {
@@ -23,5 +26,11 @@ func TestAStopWaitsForCarriersTurns(t *testing.T) {
 				t.Errorf("%s: the stop took %v, not %v; over: %t", name, took, c.want, over)
 			}
 		})
+	}
+}
+
+func TestADrainedServerPassesAudioOnUntilItsHeirHasAnnouncedTwice(t *testing.T) {
+	if linger := lingerFor(config.ModeARP); linger <= address.LastRepeat {
+		t.Errorf("it stops after %v", linger)
 	}
 }

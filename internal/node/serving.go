@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/panics"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/address"
 	"stayline/internal/cluster/bgp"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/operation/trial"
@@ -131,7 +132,7 @@ func (n *node) leave(ctx context.Context) {
 		}
 		drained, needed := running.drain(ctx)
 		if drained {
-			clock.Pause(ctx, lingerTime)
+			clock.Pause(ctx, lingerFor(n.cfg.Addresses.Mode))
 		}
 		return drained, needed
 	})
@@ -141,6 +142,14 @@ func (n *node) leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	n.resign(ctx)
+}
+
+// lingerFor outlasts the heir's second announcement by ARP, since the first may be lost and the quick repeats are rationed.
+func lingerFor(mode config.AddressMode) time.Duration {
+	if mode == config.ModeARP {
+		return address.LastRepeat + lingerTime
+	}
+	return lingerTime
 }
 
 // awaitDrain asks until a drain is over or has had its time, and reports whether it is over.

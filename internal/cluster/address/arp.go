@@ -24,7 +24,8 @@ import (
 // held, for a neighbour that was cut off or that heard a late answer from the last holder.
 const (
 	firstRepeat = 5 * time.Millisecond
-	lastRepeat  = time.Second
+	// LastRepeat is the longest wait between two.
+	LastRepeat = time.Second
 )
 
 var broadcast = net.HardwareAddr{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
@@ -81,7 +82,7 @@ func (a announcer) mayAnnounce(ip netip.Addr, last time.Time) bool {
 
 func (a announcer) hold(d *draw) {
 	var last time.Time // Zero while the neighbours may not know.
-	for pause := firstRepeat; ; pause = min(2*pause, lastRepeat) {
+	for pause := firstRepeat; ; pause = min(2*pause, LastRepeat) {
 		if !a.gate.Open() {
 			pause, last = firstRepeat, time.Time{}
 		}
@@ -97,7 +98,7 @@ func (a announcer) hold(d *draw) {
 		}
 		left := pause
 		if !last.IsZero() {
-			left = min(pause, time.Until(last.Add(lastRepeat)))
+			left = min(pause, time.Until(last.Add(LastRepeat)))
 		}
 		// The neighbours must hear at once of an interface that is back, or that has another hardware address.
 		for ; left > 0 && clock.Pause(d.ctx, min(left, lookEvery)); left -= lookEvery {

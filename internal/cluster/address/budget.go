@@ -21,13 +21,13 @@ type budget struct {
 }
 
 // allows reports whether to announce an address that was last announced at last, and counts it if so.
-// The first announcement, for which last is zero, and one in each lastRepeat are never left out.
+// The first announcement, for which last is zero, and one in each LastRepeat are never left out.
 func (b *budget) allows(last, now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sent = slices.DeleteFunc(b.sent, func(at time.Time) bool { return now.Sub(at) > time.Second })
 	silence := now.Sub(last)
-	allowed := silence >= lastRepeat || len(b.sent) < earlyCeiling || silence >= longSilence && len(b.sent) < lateCeiling
+	allowed := silence >= LastRepeat || len(b.sent) < earlyCeiling || silence >= longSilence && len(b.sent) < lateCeiling
 	if allowed {
 		b.sent = append(b.sent, now)
 	}

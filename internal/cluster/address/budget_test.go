@@ -50,7 +50,7 @@ func TestOnlyQuickRepeatsAreLeftOut(t *testing.T) {
 		t.Error("nothing is kept for the late repeats")
 	}
 	for range 100 {
-		if !b.allows(time.Time{}, now) || !b.allows(now.Add(-lastRepeat), now) {
+		if !b.allows(time.Time{}, now) || !b.allows(now.Add(-LastRepeat), now) {
 			t.Fatal("an announcement that is due is left out")
 		}
 	}

@@ -2,6 +2,7 @@ package call_test
 
 import (
 	"flag"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -173,4 +174,29 @@ func TestSilentLegsThatTakeTurnsAtPulsesAreBilledToTheirLastAndSeldomSaved(t *te
 			expect(w, "that it is billed to its last turn", went.Sub(w.recordOf(a).EndedAt) <= turn, true)
 		})
 	}
+}
+
+func TestPhoneThatAnswersBeforeOurCancelCanLeaveIsBilled(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a := w.carrier("first").Dial(reception)
+		b := w.rings(desk)
+		desk.broken = desk.Flow
+		a.HangUp()
+		w.wait(5 * latency)
+		w.suspend(9 * time.Second)
+		w.wait(time.Second)
+		b.Answer()
+		answered := w.now
+		w.wait(8 * time.Second)
+		desk.broken.Local = address(9)
+		w.clears(b)
+		lasted := w.now.Sub(answered)
+		r := w.recordOf(a)
+		expect(w, "the call's bill", r.BillableMS, 0)
+		covered := func(l records.Leg) bool {
+			return l.SIPCallID == b.ID && l.BillableMS+l.DoubtMS >= lasted.Milliseconds()
+		}
+		expect(w, "that the phone's leg covers its time", slices.ContainsFunc(r.Legs, covered), true)
+	})
 }

@@ -326,10 +326,10 @@ func (s *step) leave(l *leg.Leg) {
 	s.On(l).Leave()
 }
 
-// awaitAnswer keeps a callee's line in the record open if its 200 may be on the way. A carrier may also answer, and begin to
-// charge, while our CANCEL waits for the store. A call that was not admitted in time has rung nobody.
+// awaitAnswer keeps a callee's line in the record open if its 200 may be on the way. One that rings may also answer
+// while our CANCEL waits for the store. A call that was not admitted in time has rung nobody.
 func (s *step) awaitAnswer(l *leg.Leg) {
-	if isInvited(l) && s.Record.Cause != routing.Overloaded.Cause && (l.Life.MayHaveAnswered(s.Now) || l.Trunk != "" && l.Out.Proceeding) {
+	if isInvited(l) && s.Record.Cause != routing.Overloaded.Cause && (l.Life.MayHaveAnswered(s.Now) || l.Out.Proceeding) {
 		l.Life.Cancel(s.Now)
 	}
 }

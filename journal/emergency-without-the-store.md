@@ -56,7 +56,7 @@ One full disk and one crash stop the store, and then nothing can be fenced. Thes
 | Its first save | Nothing, after 1.5 s | The same |
 | The carrier's anchor, and the INVITE | The lost server, if that had the trunk | They leave from the call's own server. |
 | The trunk's registration | Any write of the trunk's record | Only a new epoch or Contact waits. |
-| The answer and the audio | The lost server, if it died while the call rang or talked | The call dials anew, or sends a re-INVITE. Audio that a standby carries stays there. |
+| The answer and the audio | The lost server, if it died while the call rang or talked | The call dials anew, or sends a re-INVITE. A call whose audio still passes [stays where it is](bugs/calls-emergency-call-cleared-by-needless-bypass.md). |
 | The BYE | The lost server, as a standby of the anchor | It waits 0.6 s. |
 | The record, the events and the recording | A disk of a server's, for the record alone | Any server's or member's disk has all three. |
 

@@ -71,3 +71,23 @@ func (s *stage) awaitService(last *end) (service *end) {
 	s.carrier.offered = nil
 	return service
 }
+
+// A carrier may take requests in a dialog only from its trunk's address.
+func TestAnEmergencyCallWhoseAudioPassesStaysWithItsLostAddress(t *testing.T) {
+	tellEach(t, Plan{Office: true}, []int{1, 2, 3}, func(s *stage, after int) {
+		const stall = 8 * time.Second
+		w := s.world
+		s.pause(2 * time.Second)
+		caller, service := s.callHelp()
+		s.answerHelp(caller, service)
+		s.pause(time.Second)
+		w.store.stalled = w.now + stall
+		w.faults.noteBlow(span{w.now, w.now + stall + recoveryTime}, w.nodes...)
+		w.faults.strike(Fault{Kind: Crash}, w.nodes[(w.indexOf(s.bob)+after)%w.plan.Servers])
+		if s.pause(stall + 2*time.Second); !slices.Contains(s.owned().Summary.Addresses(), service.calledFrom) {
+			s.broken("the carrier was called from %v, and the call is now at %v", service.calledFrom, s.owned().Summary.Addresses())
+		}
+		s.talk(caller, service)
+		s.hangUp(caller, service)
+	})
+}

@@ -83,7 +83,7 @@ func (o *Owner) bypassLost() {
 // viewFor returns the cluster as a call is to see it.
 func (o *Owner) viewFor(c *hosted) *cluster.View {
 	b := &o.bypass
-	if len(b.overdue) == 0 || !c.emergency && !c.machine.SeeksHelp() || o.talksOnLoan(c) {
+	if len(b.overdue) == 0 || !c.emergency && !c.machine.SeeksHelp() || o.talksOn(c) {
 		return o.View
 	}
 	if b.basis != o.View {
@@ -92,10 +92,15 @@ func (o *Owner) viewFor(c *hosted) *cluster.View {
 	return b.without
 }
 
-// talksOnLoan reports whether a standby carries the call's audio. A carrier might refuse to have that moved.
-func (o *Owner) talksOnLoan(c *hosted) bool {
-	lent := func(a *anchor) bool {
-		return a.ticket == 0 && a.spec.Bridges() && o.Loans[a.spec.Anchor.Addr()].Holder != 0
+// talksOn reports whether the call uses a lost server's address, and has its audio all the same: at other servers, or at a standby.
+// Such a call stays where it is until it ends, since a carrier may disown a dialog that comes from another address.
+func (o *Owner) talksOn(c *hosted) bool {
+	lost := func(ip netip.Addr) bool { return slices.Contains(o.bypass.overdue, o.View.Addresses[ip].Holder) }
+	silent := func(a *anchor) bool {
+		ip := a.spec.Anchor.Addr()
+		return lost(ip) && (a.ticket != 0 || !a.spec.Bridges() || o.Loans[ip].Holder == 0)
 	}
-	return c.summary.Answered && !c.summary.Ended && slices.ContainsFunc(c.anchors, lent)
+	open := func(a *anchor) bool { return !a.spec.Mute } // None is while the call is being cleared.
+	return c.summary.Answered && slices.ContainsFunc(c.anchors, open) && o.bypass.told[c] == nil &&
+		slices.ContainsFunc(c.summary.Addresses(), lost) && !slices.ContainsFunc(c.anchors, silent)
 }

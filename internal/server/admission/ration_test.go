@@ -58,3 +58,14 @@ func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnlyBusyServerIsNotRationedForSlowDisks(t *testing.T) {
+	for _, latency := range []time.Duration{1300 * time.Millisecond, 2 * time.Second, 2800 * time.Millisecond} {
+		s := newServer(1000, latency)
+		s.SetServers(60)
+		calls := s.offer("tenant", 18, time.Minute)
+		if s.loop.Advance(time.Minute); len(calls.refusals) > 0 {
+			t.Errorf("with saves of %v it refused %d calls", latency, len(calls.refusals))
+		}
+	}
+}

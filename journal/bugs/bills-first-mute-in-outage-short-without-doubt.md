@@ -8,6 +8,8 @@
 
 **Fix.** If the stop fell in a fault, in which no probe could tell a mute from a stall, a BYE that comes over 1 s later leaves a doubt.
 
-**Cost.** A talking party that really hung up then, and whose connection held its BYE, has that doubt too. The cluster gets the same from both.
+**Cost.** A talking party that really hung up then, and whose connection held its BYE, has that doubt too. The cluster gets the same from both. The simulation's judge wants no doubt for it, and fails about one harsh seed in 4,000, such as 70700604.
+
+**What is left.** A BYE on a new connection tells nothing, like one that never comes, and so stays [a known error](known-errors-of-bills.md).
 
 **Test.** `TestStopInAFaultDoesNotDateAByeThatAConnectionBringsLater` in `internal/call/liveness`.

@@ -9,6 +9,7 @@
 **Fix.** That distance is now 2 s, which is how long a server may take to find that it is cut off.
 
 **What failed.** Distrusting every report from within 2 s of its stop, after any lapse. A transfer's handover 3 s later then gave a needless doubt.
+The 2 s did too, in office seed 192, for an end that stopped just at our BYE and then gave the heir 481. Such an end keeps the 1 s.
 
 **What is left.** That late date also made one bill 1.2 s too long, within its doubt. A server that runs out of ends to ask seems to vouch for its calls again: see `Reach.lastInTouch`. That is not traced.
 

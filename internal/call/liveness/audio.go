@@ -120,10 +120,10 @@ const cutNoticed = 2 * time.Second
 func (a *audio) paused() bool { return a.pausedAt.After(txn.Latest(a.heldAt, a.latest.since)) }
 
 // witnessedStop reports whether the anchor would have had any packet that followed the last. Its holder may have
-// taken its own cut for a stop, so only a report from after a lapse can say so of a stop near that.
-func (a *audio) witnessedStop() bool {
+// taken its own cut for a stop, so only a report from after a lapse can say so of a stop that is so near that.
+func (a *audio) witnessedStop(near time.Duration) bool {
 	h := &a.latest
-	return h.witnessed(h.last) && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < cutNoticed && l.To.After(h.at) })
+	return h.witnessed(h.last) && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < near && l.To.After(h.at) })
 }
 
 // stoppedInMove returns by when the audio had stopped, if that was around a planned move, and else zero. Its two holders are

@@ -115,7 +115,11 @@ func (e *Evidence) witnessedStop() time.Time {
 	a := &e.audio
 	stop := a.stoppedAt()
 	atOurBye := !e.untold && !e.found(saidBye) && stop.Sub(e.ToldAt) > -closeEnough && stop.Sub(e.ToldAt) < answerTrip
-	if (atOurBye || !e.lastStop().IsZero() && !a.paused()) && a.witnessedStop() {
+	near := cutNoticed
+	if atOurBye && !e.bye.disownedAt.IsZero() { // Its 481 to an heir bears out that it had that BYE.
+		near = Precision
+	}
+	if (atOurBye || !e.lastStop().IsZero() && !a.paused()) && a.witnessedStop(near) {
 		return stop
 	}
 	pausedAt := a.pausedAt
@@ -150,7 +154,7 @@ func (e *Evidence) mayHaveHungUp(at time.Time) bool {
 	return len(e.bye.copies) == 0 || slices.ContainsFunc(e.bye.copies, func(a Arrival) bool {
 		age := a.At.Sub(at)
 		if a.Stream {
-			return age < Precision || !slices.ContainsFunc(e.signal, func(l lapse) bool { return l.From.Sub(at) < datingError && l.To.Sub(at) > Precision })
+			return age < Precision || e.bye.severed || !slices.ContainsFunc(e.signal, func(l lapse) bool { return l.From.Sub(at) < datingError && l.To.Sub(at) > Precision })
 		}
 		return a.Detoured || !a.readAtOnce() || (age-nearestCopy(age)).Abs() < txn.T1
 	})

@@ -80,6 +80,8 @@ type bye struct {
 	stalledAt time.Time
 	// unwatched says that nothing would have shown a stall of its connection that fell between two keep-alives.
 	unwatched bool
+	// severed says that the end had lost its connection, so that its BYE tells no more than if none had come.
+	severed bool
 	// prompt says that an earlier owner found that no fault had delayed the first copy.
 	prompt bool
 }

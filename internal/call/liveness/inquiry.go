@@ -122,6 +122,7 @@ func (w *Watch) HungUp(a Arrival, now time.Time) {
 	if q := w.inquiry; q != nil {
 		lower(&w.bye.stalledAt, w.heldUpAt(&a))
 		if w.bye.first() == nil {
+			w.bye.severed = w.Severed
 			w.bye.unwatched = w.audio.absent() && a.At.Sub(txn.Latest(w.Seen, w.probes.last.at, w.probes.repliedAt)) > Precision
 		}
 		w.goneBy(a.At)
@@ -196,7 +197,7 @@ func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
 	unheard := lost.presumed && q.spoke && !w.Vouched
 	presumed := unheard && !q.cleared && lost.at.Sub(txn.Latest(w.proved(), w.echo())) >= presumedFreely
 	testable := repeated(lost.at) && (lost.at.Before(w.GoneBy) || q.disowned)
-	muted := unheard && !stop.IsZero() && txn.Earliest(w.Back(), w.GoneBy).Sub(stop) > Precision && !w.audio.paused() && w.audio.witnessedStop()
+	muted := unheard && !stop.IsZero() && txn.Earliest(w.Back(), w.GoneBy).Sub(stop) > Precision && !w.audio.paused() && w.audio.witnessedStop(cutNoticed)
 
 	var due time.Time
 	switch {

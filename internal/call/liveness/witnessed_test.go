@@ -161,3 +161,20 @@ func TestEndThatPausesAndIsSlowToAcceptOurByeLeftIfItsAudioStoppedAtThat(t *test
 		}
 	}
 }
+
+func TestStopAtALostOwnersByeCountsOnlyIfTheEndThenKnowsNoDialog(t *testing.T) {
+	for _, disowned := range []bool{false, true} {
+		s := talker()
+		s.clear(6)
+		s.Report(media.Report{At: at(6.3), Heard: true, Quiet: 300 * time.Millisecond, Began: 6 * time.Second, Listened: time.Minute})
+		s.inherit()
+		if s.outage(7.4, 9); disowned {
+			s.Disowned(wiretime.Arrival(at(9)))
+		} else {
+			s.Postpone(at(9))
+		}
+		if s.billedUntil(); s.Bill().Doubt() == 0 != disowned {
+			t.Errorf("with a 481 (%t) it has a doubt of %v", disowned, s.Bill().Doubt())
+		}
+	}
+}

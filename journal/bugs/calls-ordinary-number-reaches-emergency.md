@@ -9,3 +9,5 @@
 **Fix.** Such a code counts only if it is all that comes before the emergency number.
 
 **Test.** `TestEachTenantReachesItsOwnEmergencyService`. The script is `test/repro/calls-ordinary-number-reaches-emergency`.
+
+**Cost.** 9141999, with a digit for an outside line as well, does not reach the emergency service, as in every release. It has the length of a local number.

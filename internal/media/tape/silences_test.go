@@ -15,6 +15,7 @@ func TestACallersSilenceLeavesAMarkEachSecond(t *testing.T) {
 		s.talk(0, 100, 1, 0)
 		time.Sleep(7500 * time.Millisecond)
 		s.finished()
+		s.recorder.Wait()
 		if len(s.silences) != 7 || slices.Max(s.silences) < 9*media.SampleRate || len(s.file(t)) != 100*frameSize {
 			t.Errorf("the marks are at %v, and the message has %d samples", s.silences, len(s.file(t)))
 		}

@@ -8,6 +8,7 @@
 
 **Fix.** The watchdog asks for progress. Each step that is carried out and each call that is adopted counts as some. A turn takes 256 calls at most, so a takeover's urgent work can come between turns.
 
-The script, on six cores: no hang, no server replaced, and none of 3,753 calls lost.
+The script, on six cores: no hang, no server replaced, and none of about 3,750 calls lost, in two runs of two.
+All calls hang up together as it ends, and about 1,700 had no record yet 12 s later, while the servers were still short of time. We did not trace that, or wait for them.
 
 **Tests.** `TestALongFunctionThatMakesProgressDoesNotHang` and `TestALateLoopEmptiesInboxesInTurnsOfBoundedLength`.

@@ -17,7 +17,10 @@
 - A call works through its inbox when its turn comes, and gets no tick while anything else waits there.
 - A look-up waits a quarter of its time so far, and 500 ms at most. That is under 150 reads in a minute, against 1,280 in 32 s. It no longer gives up while the lost owner's calls are still being claimed.
 
-The script, on six cores: 18 ms before the loss, and 13 ms from 16 to 26 s after it.
+The script, on six cores, in two runs: 18 and 11 ms before the loss, and 13 and 9 ms from 16 to 26 s after it.
+
+**What is left.** Those runs lost 2 and 1 of about 3,000 calls, which belongs to [the open bug of starved clusters](starved-cluster-loses-calls.md). The survivors were behind for about 8 s.
+In the one that we read, a carrier's end got its audio back after 5.4 s, and the phone hung up after 6.4 s of silence. The survivors sent about 400 probes a second in that time, which could wait.
 
 **Cost.** A request that really was lost is repeated later, by as much as its call is behind. A message that waits at a third server reaches a late heir up to a quarter later.
 

@@ -224,8 +224,9 @@ func TestRecordWaitsForAnEndThatIgnoresOurByeOnlyWhileThatTalks(t *testing.T) {
 			expect(w, "that there is a record", w.until(waits, func() bool { return len(w.records) > 0 }), true)
 			r := w.records[0]
 			near(w, "the billed time", r.BillableMS, 4*time.Second)
-			near(w, "the phone's leg", r.Legs[0].BillableMS, 4*time.Second+min(talksOn, 32*time.Second))
-			expect(w, "that the leg has a doubt", r.Legs[0].DoubtMS > 0, talksOn > waits)
+			near(w, "the phone's leg", r.Legs[0].BillableMS, 4*time.Second)
+			expect(w, "that its doubt covers the rest", r.Legs[0].DoubtMS >= talksOn.Milliseconds(), true)
+			expect(w, "that it has a doubt", r.Legs[0].DoubtMS > 0, talksOn > 0)
 			desk.hidden = false
 		})
 	}

@@ -38,7 +38,7 @@ const (
 // which a call hears of things nor their copies can change what follows from it.
 type Evidence struct {
 	Answer Answer
-	// Seen only rises. It is the last proof that the end was in the call.
+	// Seen only rises until the bill is final. It is the last proof that the end was in the call.
 	Seen time.Time
 	// ToldAt is the soonest that our BYE can have reached it. It is zero until the end leaves its call.
 	ToldAt time.Time `level:"5"`

@@ -233,7 +233,7 @@ func (w *Watch) Cleared() {
 	if sent := txn.Latest(w.probes.last.at, q.sentAt); sent.Sub(w.ToldAt) > closeEnough {
 		w.ToldAt, w.GoneBy = sent, sent
 	}
-	w.goneBy(txn.Latest(w.ToldAt, w.probes.repliedAt))
+	w.goneBy(txn.Latest(w.ToldAt, w.probes.last.cameAt)) // A provisional response showed that it had the BYE.
 	if w.Vouched = w.Touch() != InTouch || w.Rerouted; !w.Vouched {
 		w.acceptBye()
 	}
@@ -387,10 +387,21 @@ func (w *Watch) giveUp(now time.Time) {
 	}
 }
 
+// discountLateAudio allows for an end that had our BYE and sent on. Its audio shows that it lacked the BYE only if a fault held
+// that up, or if the audio stopped at one of its copies.
+func (w *Watch) discountLateAudio() {
+	told := txn.Latest(w.ToldAt, w.inquiry.sentAt)
+	age, heldUp := w.Seen.Sub(told), w.Touch() != InTouch || txn.Latest(w.Back(), w.probes.postponedAt).After(told)
+	if age > Precision && !heldUp && !w.found(saidBye) && (w.untold || (age-nearestCopy(age)).Abs() > tryingTime) {
+		w.Seen = told
+	}
+}
+
 // conclude ends the inquiry. An end that had hung up in a fault would still be repeating its BYE, or answer, or have
 // connected again.
 func (w *Watch) conclude(now time.Time, ways Ways) {
 	w.giveUp(now)
+	w.discountLateAudio()
 	lostAt, back := w.lost().at, w.Back()
 	absent := ways.Absent && back.After(lostAt) && now.Sub(back) >= txn.Timeout
 	if !w.inquiry.spoke && !w.Rerouted && (absent || ways.Direct && back.Sub(lostAt) < txn.Timeout) {

@@ -52,8 +52,9 @@ type probes struct {
 type question struct {
 	seq      uint32
 	at       time.Time
-	light    bool   // No response to it is proof.
-	by       Method // Of a light one.
+	light    bool      // No response to it is proof.
+	by       Method    // Of a light one.
+	cameAt   time.Time // When its first response came.
 	answered bool
 	closed   bool // It is a first INVITE that has had its 200.
 	trying   bool // It has had a 100 Trying.
@@ -260,7 +261,7 @@ func (w *Watch) ReplyCame(seq uint32, a Arrival) {
 		if seq == w.pulse.seq {
 			w.pulse.trip = max(a.At.Sub(sent), w.pulse.trip*3/4)
 		}
-		if q.replied = true; a.Stream && a.At.Sub(sent) > Precision {
+		if q.replied, q.cameAt = true, a.At; a.Stream && a.At.Sub(sent) > Precision {
 			w.probes.heldBack = Outage{sent, a.At}
 		}
 	}

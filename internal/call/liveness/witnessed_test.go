@@ -178,3 +178,26 @@ func TestStopAtALostOwnersByeCountsOnlyIfTheEndThenKnowsNoDialog(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioAfterOurByeShowsThatTheEndLackedThatOnlyIfItStopsAtACopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		replied, stop, until float64
+		doubted              bool
+	}{
+		"it says 100 Trying":     {20.02, 24, 20, false},
+		"its answers are lost":   {23.5, 23, 20, true},
+		"our copies were lost":   {23.5, 23.5, 23.5, false},
+		"it takes long to reply": {24.5, 24.5, 20, true},
+	} {
+		s := talker()
+		s.audio(19, 19)
+		s.clear(20)
+		s.ask(20)
+		s.ReplyCame(s.seq, Arrival{At: at(c.replied)})
+		s.Report(media.Report{At: at(25), Heard: true, Quiet: at(25).Sub(at(c.stop)), Began: 25 * time.Second, Listened: time.Minute})
+		s.ReplyCame(s.seq, Arrival{At: at(max(c.replied, c.stop))})
+		if s.Cleared(); !s.billedUntil().Equal(at(c.until)) || s.Bill().Doubt() > 0 != c.doubted {
+			t.Errorf("%s: it is billed %v with a doubt of %v", name, s.Bill().Length(), s.Bill().Doubt())
+		}
+	}
+}

@@ -12,3 +12,9 @@ func TestRareSeedsThatStillFail(t *testing.T) {
 		"a callee that answered in vain waits through a partition": {9280002060},
 	})
 }
+
+// Each of these fails: see journal/bugs/rare-seeds-of-bills.md.
+func TestRareSeedsOfBillsThatStillFail(t *testing.T) {
+	replaySeeds(t, DrawHarsh, map[string][]uint64{"a BYE that waited in its connection leaves a doubt": {70700604}})
+	replaySeeds(t, DrawSilent, map[string][]uint64{"a probe's copy waits through an outage": {70700842}})
+}

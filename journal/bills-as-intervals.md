@@ -46,9 +46,17 @@ They were written before the fixes had landed, and run against the code without 
 | The interval between two pulses makes it needless to date a BYE by them. | Three stories want 0.1 s, and no doubt after three lost copies. It is back. |
 | Any narrow interval may be centred. | A BYE's third copy has a likeliest time, and centring put it 0.6 s late. |
 
+## Runs
+
+| Run | Result |
+|---|---|
+| 30,800 fresh seeds, midway through the work | No bill was outside its doubt. Two had a needless doubt, of which one is fixed, and one seed had [a stale probe](bugs/rare-seeds-of-bills.md). |
+| A recorded load with 5,208 bills, whose hang-ups fell around 14 faults | Four were short with no doubt for [a cut-off holder](bugs/cut-off-holders-stop-taken-for-hang-up.md), and one for [a cancelled phone](bugs/bills-answer-before-held-cancel-billed-nothing.md). One call through a menu ended after its callee, as it should. |
+| The same after those fixes, with slow disks and 4,029 bills | 18 cancelled callees' legs and three transferred calls [are left](bugs/answer-before-any-response-is-read-billed-nothing.md). |
+
 ## What is left
 
-The package has about as many lines as before, 2,950 against 2,900, and 25 of them still ask whether an end was rerouted. Each of these could become a bound, but stories pin their exact times:
+The package has grown from 2,900 lines to about 3,000, and 25 of them still ask whether an end was rerouted. Each of these could become a bound, but stories pin their exact times:
 
 - Three routines date a BYE on UDP: by runs of copies, by one gap, and by two pulses. One could keep the set of ages that fit all proofs and copies.
 - `sentBy` has three cases that bill the middle of 1.5 s and call it exact. As bounds they would add to a late start and give needless doubts, so the start needs the same treatment first.

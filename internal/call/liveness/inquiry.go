@@ -233,7 +233,7 @@ func (w *Watch) Cleared() {
 	if sent := txn.Latest(w.probes.last.at, q.sentAt); sent.Sub(w.ToldAt) > closeEnough {
 		w.ToldAt, w.GoneBy = sent, sent
 	}
-	w.goneBy(txn.Latest(w.ToldAt, w.probes.last.cameAt)) // A provisional response showed that it had the BYE.
+	w.goneBy(txn.Latest(w.ToldAt, cmp.Or(w.probes.last.cameAt, w.probes.repliedAt))) // An heir knows only of the last response.
 	if w.Vouched = w.Touch() != InTouch || w.Rerouted; !w.Vouched {
 		w.acceptBye()
 	}

@@ -185,6 +185,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [records-of-unreachable-phones](records-of-unreachable-phones.md): Why a record still waits two minutes for a phone that cannot be asked.
 - [routes-and-plans](routes-and-plans.md): Routes and plans that are kept, and not rebuilt.
 - [cost-of-level-3](cost-of-level-3.md): What the fixes of level 3 cost.
+- [cost-of-level-5](cost-of-level-5.md): What the fixes of level 5 cost. [leads-level-5](leads-level-5.md) has what their testers left open.
 
 ## The shape of the code
 

@@ -321,3 +321,23 @@ A model that tested the last fixes read the three edits above. It found the scri
 
 `TestAMessageThatBeginsInAStallOwnsToWhatItHasNoRoomFor` gained a case, and keeps its first. A model that had not written it read that.
 The history's load no longer counts an empty INFO as a digit. Only its author has read that change.
+
+## Level 5
+
+Models that had written none of the changes read these.
+
+| Test | Change | The reader's verdict |
+|---|---|---|
+| `TestPlainAudioFromAnUnshownAddressAndPortIsHeard` | Its carrier sends from its own pool. | Weaker. A carrier's far source [is no longer sent audio](bugs/field-pooled-trunk-loses-audio-it-had.md). Another test now requires that it is still heard. |
+| `test/repro/records-cut-csv-passes-for-whole` | A refusal counts as a pass. | As strict, once it required the status 505. |
+| The simulation's judge of bills | A cleared leg lasts until its end has the BYE. | Stricter, but for one upper bound that follows the same rule. |
+| `TestRecordWaitsForAnEndThatIgnoresOurByeOnlyWhileThatTalks` | It replaces a test that wanted the record within 1.5 s. | Looser by design. |
+| `TestHeirGivesTheBillThatTheOwnerWouldHave` | It compared the bounds, and no longer the final bill. | Weaker. |
+| `TestATrunksSilentDialogsShareItsPlacesForPulses` | Its forerunner pinned a bug. | The same budgets, but it does not count the probes that leave. |
+| `TestProbesKeepToACarriersRateAndHoldUpNoTakeover` | Its calls have places for probes. | The same bounds, and no longer covers calls without one. |
+| Four tests of the lease after a shared stall | They wait 31 s, where it was 6. | Looser. A shared stall now lengthens the lease for up to 30 s. |
+| `TestAMessageWaitsForTheCallsNextOwner` | It waits 250 ms, where it was 25. | Looser, as the look-up backs off. |
+| `TestSlowSavesTakeNothingFromARingTime` | It allows 1 ms. | As strict. The bug took 800 ms. |
+| `TestListOfAnOfferedCallReopensNothing` | Its lag begins later. | Weak before and after: it passes without the check that it names. |
+| `TestAFileThatWorkingMembersRefuseIsGivenUp` | It now wants the sound merged. | Stricter. |
+| The history's checker | It excuses no drain for an old epoch. | Stricter. |

@@ -1,0 +1,43 @@
+# Leads at level 5
+
+Models that had written none of the code saw or read these while they tested c6a36477 and the fixes after it. None has a script, and none was traced unless it says so.
+
+## Bills
+
+- With fixed addresses, three phones on TCP or TLS answered as their address was lost, and 6 to 8 s were billed as nothing, with no doubt.
+- A carrier's call on TCP was billed 1.8 s short with no doubt while its claim waited for the ledger. A small script did not repeat it.
+- On crowded cores, a caller on TCP was billed 1.05 s too long, and in an audit a leg of 0 s was billed 501 ms.
+- A silent end that ignores our BYE now gets a doubt of 41 s, where it had none.
+
+## Clusters
+
+- With a tie-breaker on a line of 2 Mbit/s, less than the load needs, the root's leader flapped and calls were silent for 12 s. A stall of the host came just before. At 6 Mbit/s the silence after a site's loss was 0.37 s, but claims waited 13 s.
+- In a roll from c6a36477, one drain sent an old epoch's response late, and two carriers' legs got two re-INVITEs for one loss.
+- With fixed addresses, a cut left silences of up to 8.4 s. The release was not run beside it.
+- In a cut of 45 s in one direction, with ringing calls, `cut_off` flapped and four connections were reset.
+- A queue's longest wait, a parked call's return and a transfer's timers have not been tried in a cut. A takeover probably restarts the 10 minutes for which a call waits one out.
+- A claim's answer could pass 256 MiB, and an unsaved emergency call's copy a link's frame of 256 KiB. Both were only read.
+- At full size and with 1% loss, two saved calls of c6a36477 stayed silent until their ends hung up. That has not been run again.
+- The ledger's bulk traffic and snapshots are marked CS5, which common switches put in audio's queue.
+
+## Calls and sound
+
+- In a stall of over 26 s, digits by INFO between two parties are refused.
+- With slow disks and a fault, a queue's `wait_ms` was up to 6.7 s too long.
+- A gap of over 6 s in a takeover probably discards a greeting that is being recorded.
+- A `keep_free_mb` that is meant for a large disk for sound also governs a small `data_dir`, where waiting sound would then stay in memory.
+- A redirection can still reach a trunk that nothing names, though it may be one tenant's account for incoming calls. A 302's new number and `rn` are dropped.
+
+## The API and the commands
+
+- A tenant's first follower got no state of live calls while an operator already followed. A repeated transfer with a key got 404 once the tenant had left the call.
+- A call that is written off as unreadable makes no `call.ended`.
+- `invite` exits with 0 when its output cannot be written. A restore accepts an unencrypted file although it was given a passphrase.
+
+## The web page
+
+- A search for a queue's extension finds nothing under Live or Recordings.
+- A call that is dialled while the phone is disconnected is never sent.
+- A wallboard that is opened before the cluster has its majority stays on "Sign in".
+- A 0 in a limit's box, or a share such as `70%`, is refused in the API's words, and no field is marked.
+- The picker of a supervisor's agents drops an unknown name without a word if the next is typed at once.

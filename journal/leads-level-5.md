@@ -14,6 +14,9 @@ Models that had written none of the code saw or read these while they tested c6a
 - With a tie-breaker on a line of 2 Mbit/s, less than the load needs, the root's leader flapped and calls were silent for 12 s. A stall of the host came just before. At 6 Mbit/s the silence after a site's loss was 0.37 s, but claims waited 13 s.
 - In a roll from c6a36477, one drain sent an old epoch's response late, and two carriers' legs got two re-INVITEs for one loss.
 - With fixed addresses, a cut left silences of up to 8.4 s. The release was not run beside it.
+- Under load, a cut of 11.7 s once reset both connections of a trunk on TCP, and four calls ended at 408. A small script did not repeat it.
+- A draining server once sent two TCP packets from an address, 0.16 and 0.38 s after it had released that.
+- On six busy cores, 1 and 2 of about 3,000 calls were lost in the 8 s after a fixed address was. After a mass hang-up on a busy loop, about 1,700 calls had no record 12 s later.
 - In a cut of 45 s in one direction, with ringing calls, `cut_off` flapped and four connections were reset.
 - A queue's longest wait, a parked call's return and a transfer's timers have not been tried in a cut. A takeover probably restarts the 10 minutes for which a call waits one out.
 - A claim's answer could pass 256 MiB, and an unsaved emergency call's copy a link's frame of 256 KiB. Both were only read.
@@ -22,6 +25,7 @@ Models that had written none of the code saw or read these while they tested c6a
 
 ## Calls and sound
 
+- A message that still lacks sound has no field that says so. `TestAMessageThatBeginsInAStallOwnsToWhatItHasNoRoomFor` has a data race of its own.
 - In a stall of over 26 s, digits by INFO between two parties are refused.
 - With slow disks and a fault, a queue's `wait_ms` was up to 6.7 s too long.
 - A gap of over 6 s in a takeover probably discards a greeting that is being recorded.

@@ -83,14 +83,17 @@ func (p *presentation) extras(l, caller *leg.Leg) (fields txn.Fields) {
 	return fields
 }
 
-// secrets returns the numbers that the directory hides from this callee: the caller's, and those of phones that forward the call.
+// secrets returns the numbers and names that the directory hides from this callee: the caller's, and those of phones that forward the call.
 func (p *presentation) secrets() (secrets privacy.Secrets) {
 	if id := routing.Present(p.dir, p.caller, p.target); id.Withheld {
+		phone, _ := p.dir.Phone(p.caller.Tenant, p.caller.Extension)
+		secrets.Hide(phone.Name)
 		secrets.HideNumber(id.Number)
 		secrets.AnyNumber = p.caller.Extension != "" // Any of its tenant's would give it away.
 	}
 	for _, b := range p.path[1:] {
 		if phone, _ := p.dir.Phone(b.Target.Tenant, b.Target.Name); phone.Withhold && (p.carrier || b.Target.Tenant != p.target.Tenant) {
+			secrets.Hide(phone.Name)
 			secrets.HideNumber(b.Target.Number)
 			secrets.HideNumber(routing.PublicNumber(p.dir, b.Target.Tenant, b.Target.Name, p.target))
 		}

@@ -267,13 +267,14 @@ func TestNoPassedHeaderShowsTheNumberOfAPhoneThatWithholdsIt(t *testing.T) {
 			w.provision(func(f *directory.File) {
 				f.Trunks[0].PassHeaders, f.Trunks[1].PassHeaders = []string{"X-Caller", "X-Case"}, []string{"X-Caller", "X-Case"}
 				desk := &f.Tenants[0].Phones[0]
+				desk.Name = "Pat Quill"
 				desk.Withhold, desk.CallerID, desk.Forward = true, "+12025550999", &directory.Forward{Always: outside}
 			})
 			from, number := w.phone("100"), outside
 			if forwards {
 				from, number = w.carrier("second"), reception
 			}
-			from.Headers = "X-Case: 7\r\nX-Caller: " + reception + "\r\n"
+			from.Headers = "X-Case: 7\r\nX-Caller: Pat Quill\r\nX-Caller: " + reception + "\r\n"
 			from.Dial(number)
 			invite := w.rings(w.carrier("first")).Invite
 			expect(w, "the headers", calltest.Header(invite, "X-Case")+calltest.Header(invite, "X-Caller"), "7")

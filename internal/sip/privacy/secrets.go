@@ -51,7 +51,7 @@ func SecretsOf(req *sipgo.Request, withheld bool) (s Secrets) {
 				s.HideNumber(sip.User(uri))
 			}
 			if given && (hides.Name || marked) {
-				s.hide(name)
+				s.Hide(name)
 			}
 		}
 	}
@@ -63,10 +63,11 @@ func (s *Secrets) HideNumber(number string) {
 	if digits := folded(number); strings.Trim(digits, "0123456789") == "" {
 		number = digits[max(0, len(digits)-subscriberDigits):]
 	}
-	s.hide(number)
+	s.Hide(number)
 }
 
-func (s *Secrets) hide(text string) {
+// Hide adds a party's name, or any other text.
+func (s *Secrets) Hide(text string) {
 	if len(folded(text)) >= shortestSecret && !Anonymous(sipgo.Uri{User: text}) {
 		s.addresses = true
 		s.texts = append(s.texts, folded(text), hex.EncodeToString([]byte(text))) // User-to-User is in hexadecimal (RFC 7433).

@@ -39,7 +39,7 @@ func TestAPauseInWhichTheRecordingAnchorMovesIsNoLoss(t *testing.T) {
 		assembly.Join(draft.ID, chunks)
 		for _, note := range assembly.Close(time.Now(), false).Put {
 			if made, _ := recording.Read(note); len(made.Gaps) > 0 {
-				t.Errorf("the gaps are %v", made.Gaps)
+				t.Errorf("BUG: the gaps are %v", made.Gaps)
 			}
 		}
 	})

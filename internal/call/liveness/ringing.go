@@ -72,8 +72,8 @@ func (w *Watch) cancelDue() time.Time {
 		return time.Time{}
 	}
 	wait := byeCopies
-	if lost := w.lost().at; !lost.IsZero() { // A connection backs off for as long again as it was cut.
-		wait = max(wait, w.Back().Sub(lost)+txn.T1)
+	if lost := w.lost().at; !lost.IsZero() { // A connection backs off for as long again as it was cut, and a cut is found some seconds late.
+		wait += max(0, w.Back().Sub(lost))
 	}
 	return txn.Latest(w.CancelledAt, w.Back(), w.probes.postponedAt).Add(wait)
 }

@@ -99,6 +99,16 @@ func TestCancelledCalleesAnswerIsAwaitedForAsLongAsItsConnectionMayBackOff(t *te
 	}
 }
 
+func TestCancelledCalleesAnswerIsAwaitedThoughTheCutWasFoundLate(t *testing.T) {
+	s := &story{Watch: new(NewWatch(start))}
+	s.Rang(Arrival{At: at(1), Stream: true})
+	s.outage(5, 16) // It began at 2.
+	s.Cancel(at(16))
+	if s.SettleCancel(true, at(29)); !s.Cancelled() {
+		t.Error("its answer is no longer awaited")
+	}
+}
+
 // Its stack refuses dialogs that it never had, and keeps those that have just ended.
 func TestOurByesAnswerCountsOnceALaterEchoHasFailedItsTest(t *testing.T) {
 	s, ways := heldThroughOutage(21), Ways{End: true, Direct: true}

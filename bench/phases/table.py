@@ -3,12 +3,13 @@
 
 Usage: table.py DIR
 
-DIR has scenario.yaml, hosts, applying and observed.json, each share's log, each victim's file `lost` as NAME.lost,
+DIR has scenario.yaml, hosts, applying, observed.json and report.json, each share's log, each victim's file `lost` as NAME.lost,
 and what sample.py printed on each machine as NAME.samples.
 """
 
 import json
 import math
+import re
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
@@ -20,6 +21,7 @@ from typing import Any
 
 Json = dict[str, Any]
 AFTERMATH = 20  # Seconds after the loss in which its effects are looked for.
+FATES = "lost_saved_calls", "missing_records", "duplicate_records", "wrong_bills", "stuck_calls", "false_takeovers"
 
 
 def lines(path: Path) -> Iterator[Json]:
@@ -83,7 +85,7 @@ def add_takeovers(phases: dict[str, Phase], takeovers: list[Json], loss: float) 
                 phases[name].add(takeover["survivor_name"], at, at - loss)
 
 
-def add_events(phases: dict[str, Phase], events: Iterable[Json], names: dict[str, str], lost: set[str], loss: float) -> None:
+def add_events(phases: dict[str, Phase], events: Iterable[Json], trunks: dict[int, int], names: dict[str, str], lost: set[str], loss: float) -> None:
     """Adds what phones and carriers saw. Re-INVITEs count if they moved an anchor off a lost server, and new calls if they were sent to a survivor."""
     anchors: dict[int, str] = {}
     silences: dict[int, Json] = {}
@@ -99,7 +101,7 @@ def add_events(phases: dict[str, Phase], events: Iterable[Json], names: dict[str
         elif path := event.get("path"):
             before, anchors[path["end"]] = anchors.get(path["end"]), server(path["anchor"])
             if before in lost and anchors[path["end"]] not in lost and at > loss:
-                phases["Re-INVITEs answered"].add(anchors[path["end"]], at, at - loss)
+                phases["Re-INVITEs to carriers" if path["end"] in trunks else "Re-INVITEs to phones"].add(anchors[path["end"]], at, at - loss)
         elif (gap := event.get("gap")) and gap["from"] / 1e9 < loss + 0.2 < gap["to"] / 1e9:
             silences[gap["end"]] = gap
         elif (source := event.get("source")) and at < loss + AFTERMATH:
@@ -140,6 +142,26 @@ def print_shares(phases: dict[str, Phase], machines: dict[str, Machine], lost: s
             print(f"| {name} | {len(group)} {role} | {means} | {100 - min(s['waiting'] for s in shares):.0f} | {', '.join(waits)} |")
 
 
+def print_carriers(events: Iterable[Json], trunks: dict[int, int], rate: float, loss: float) -> None:
+    """Prints the busiest carriers' re-INVITEs that no end had prompted. A carrier's limit is its ends over its rate."""
+    asked: dict[int, list[tuple[float, Json]]] = defaultdict(list)
+    for event in events:
+        if (r := event.get("request")) and r["method"] == "INVITE" and r["end"] in trunks and not r.get("prompted") and event["at"] / 1e9 > loss:
+            asked[trunks[r["end"]]].append((event["at"] / 1e9 - loss, r))
+    print("\n| Trunk | Ends | Re-INVITEs by answer | Limit, ms | An end's first 200: half, 99%, last, ms |\n|---|---|---|---|---|")
+    for trunk, requests in sorted(asked.items(), key=lambda item: -len(item[1]))[:5]:
+        ends = len({r["end"] for _, r in requests})
+        accepted = {r["end"]: at for at, r in reversed(requests) if r["status"] == 200}
+        answers = ", ".join(f"{status}: {count:,}" for status, count in Counter(r["status"] for _, r in requests).most_common())
+        print(f"| {trunk} | {ends:,} | {answers} | {millis([ends / rate]) if rate else ''} | {millis(ranks(accepted.values(), 0.5, 0.99, 1)) if accepted else ''} |")
+
+
+def print_fates(report: Json) -> None:
+    for figure in FATES:
+        if result := report["pass"].get(figure):
+            print(f"\n{figure}: {result['measured']:,.0f}", *result.get("examples", []), sep="\n- ")
+
+
 def main(folder: Path) -> None:
     names: dict[str, str] = {}
     counts: Counter[str] = Counter()
@@ -151,7 +173,10 @@ def main(folder: Path) -> None:
     loss = min(losses.values())
     observed = json.loads((folder / "observed.json").read_text())
     start = observed["start"] / 1e9
-    warmup = next(float(line.split()[1]) for line in (folder / "scenario.yaml").read_text().splitlines() if line.startswith("warmup_s:"))
+    settings = {name: float(value) for name, value in re.findall(r"^(\w+): ([\d.]+)$", (folder / "scenario.yaml").read_text(), re.MULTILINE)}
+    warmup = settings["warmup_s"]
+    events = [event for path in folder.glob("share*.log") for event in lines(path)]
+    trunks = {end["id"]: end["party"]["trunk"] for event in events if (end := event.get("end")) and end["party"]["trunk"] >= 0}  # By end.
 
     applying, applied = map(float, (folder / "applying").read_text().split())
     phases: dict[str, Phase] = defaultdict(lambda: Phase(loss))
@@ -161,12 +186,14 @@ def main(folder: Path) -> None:
         for at in [s["at"] for s in machine.scrapes if "provisioning_version" in s["metrics"]][:1]:
             phases["Directory applied"].add(name, at)
     add_takeovers(phases, observed["takeovers"] or [], loss)
-    add_events(phases, (event for path in folder.glob("share*.log") for event in lines(path)), names, set(losses), loss)
+    add_events(phases, events, trunks, names, set(losses), loss)
 
     phases = {name: phase for name, phase in phases.items() if phase.finished}
     print(f"{len(losses)} machines were lost within {millis([max(losses.values()) - loss])} ms.\n")
     print_times(phases, machines)
     print_shares(phases, machines, set(losses), loss)
+    print_carriers(events, trunks, settings.get("trunk_reinvites_per_s", 0), loss)
+    print_fates(json.loads((folder / "report.json").read_text()))
 
 
 main(Path(sys.argv[1]))

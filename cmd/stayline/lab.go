@@ -89,6 +89,13 @@ func labRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if result.Verdict == judge.Fail && *keep == "" {
+			saved, err := harness.SaveLogs(options.Dir)
+			if err != nil {
+				return errors.Join(deliver(cmd, result, *report), fmt.Errorf("save the logs: %w", err))
+			}
+			cmd.PrintErrln("the logs are in", saved)
+		}
 		return deliver(cmd, result, *report)
 	}
 	return cmd

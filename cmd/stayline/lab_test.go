@@ -110,6 +110,11 @@ func TestLabFailsASlowClusterAndNamesWhatItCannotRun(t *testing.T) {
 	if report.Pass[scenario.SilenceMax].OK || len(report.NotRun) != 1 || !strings.HasPrefix(report.NotRun[0], "fault step:") {
 		t.Errorf("the silence is %v, and not run: %v", report.Pass[scenario.SilenceMax].Measured, report.NotRun)
 	}
+	for _, kept := range []string{"cluster/s1/log", "share0.log", "observed.json"} {
+		if found, _ := filepath.Glob(filepath.Join(o.folder, "stayline-failed-*", kept)); len(found) != 1 {
+			t.Errorf("%s was not kept", kept)
+		}
+	}
 }
 
 func TestLabRefusesBadInput(t *testing.T) {

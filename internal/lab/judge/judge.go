@@ -17,6 +17,12 @@ const (
 	maxTimelines = 6
 )
 
+// fates are the figures that name every case, so that each such call of a large run can be traced.
+var fates = []scenario.Figure{
+	scenario.LostSavedCalls, scenario.LostRingingCalls, scenario.DoubleOwners, scenario.StuckCalls,
+	scenario.MissingRecords, scenario.DuplicateRecords, scenario.WrongBills,
+}
+
 type judge struct {
 	scenario   *scenario.Scenario
 	population *scenario.Population
@@ -93,7 +99,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 // count adds one case to a figure.
 func (j *judge) count(figure scenario.Figure, format string, args ...any) {
 	j.measured[figure]++
-	if len(j.examples[figure]) < maxExamples {
+	if len(j.examples[figure]) < maxExamples || slices.Contains(fates, figure) {
 		j.examples[figure] = append(j.examples[figure], example{text: j.describe(format, args...), subject: subjectOf(args)})
 	}
 }

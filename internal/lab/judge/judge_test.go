@@ -234,6 +234,22 @@ func TestAFailureComesWithItsTimeline(t *testing.T) {
 	}
 }
 
+func TestEachLostOrMisbilledCallIsNamed(t *testing.T) {
+	y := newStory(t)
+	const first, calls = 10, 40
+	for id := trace.CallID(first); id < first+calls; id++ {
+		y.talk(id, 4, 4)
+		y.calls[id].Lost = "patience"
+		y.observed.Records[len(y.observed.Records)-1].BillableMS = 1
+	}
+	report := y.judge()
+	for _, figure := range []scenario.Figure{scenario.LostSavedCalls, scenario.WrongBills} {
+		if named := len(report.Pass[figure].Examples); named != calls {
+			t.Errorf("%s names %d of %d calls", figure, named, calls)
+		}
+	}
+}
+
 func TestABootLastsFromPowerOnToTheFirst200(t *testing.T) {
 	y := newStory(t)
 	y.log(9, trace.Event{PowerOn: &trace.Power{Phone: 7}})

@@ -59,6 +59,7 @@ type Result struct {
 	Measured float64 `json:"measured"`
 	OK       bool    `json:"ok"`
 	// Examples are the first or worst cases of a figure that is not OK, with times counted like `at_s`.
+	// A figure of lost, stuck or wrongly recorded calls has them all.
 	Examples []string `json:"examples,omitempty"`
 }
 

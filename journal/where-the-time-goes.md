@@ -81,6 +81,53 @@ The other site held the leader, and servers were scraped every 15 s, not every s
 The members computed for 13% of their time, sent for 22%, waited for the disk for 4% and lost 19% to their hosts. A sync took 4 ms.
 Only registration and a typical set-up are within twice their limits. Claims take six times theirs.
 
+## The third table
+
+This is 6d446954, which has the bug fixes made since the second table and no work on speed. The lost site held the leaders of both stores, and its machines went silent within 10 ms. The hosts stole only 4 to 9% of the cores.
+**The verdict is `fail`: 3 saved calls were lost, and the worst silence was 7.5 s.** There was no false takeover, second owner, stuck call or missing record. The judge also calls the run **void**, since one share ran 561 ms late.
+That was in the final hang-up, 32 s after the loss; in the 25 s after the loss no share was over 351 ms late. The machines took 38 core-hours.
+
+| Phase | Limit | Half, 90% and the last of the servers | One request: typical, slowest 1% | Computing, sending, disk, stolen, waiting, % | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|
+| Directory applied | 4 s | All within the command's 24.2 s | | 2, 8, 0, 2, 88 | The command, and then one node | No tail |
+| Phones registered | 42 s | 42.5, 42.7, 42.7 s | 254, 503 ms | 10, 18, 0, 5, 67 | Phones, and 90 ms for a write | No tail |
+| Calls set up | 72 s | 72.1, 72.3, 72.5 s | 172, 462 ms | 9, 27, 0, 6, 57 | Calls, and 98 ms for a save | No tail |
+| Detection | 185 ms | 258, 344, 432 ms | 219, 374 ms for one lost server | 19, 40, 0, 4, 38 | The lost servers' leases | Slower machines, 73 to 81% busy |
+| Fence | 255 ms | 374, 466, 528 ms | 359, 471 ms | 18, 40, 0, 4, 38 | Detection and one write | The same |
+| Anchors open | 305 ms | 1.12, 1.28, 1.30 s | 1.10, 1.27 s | 17, 43, 0, 4, 36 | The new leader's cold link to the tie-breaker, with 2.7 MB of repeated saves ahead of the fences | No tail |
+| Claims | 355 ms | 1.65, 1.81, 1.96 s | 1.52, 1.96 s | 18, 46, 0, 4, 33 | The lists, and 70 MB of answers from the leader | More work: 1,317 and 1,463 calls, where the least was 160 |
+| Re-INVITEs to phones | 550 ms | 7.9, 9.6, 9.6 s | 2.0, 6.4 s | 20, 46, 0, 5, 29 | For a caller on TLS, a look-up and a save behind a full loop | The same two heirs |
+| Re-INVITEs to carriers | 2.5 s: the busiest has 2,501 ends, and takes 1,000 a second | 4.2, 8.6, 10.8 s | 2.2, 7.1 s | 20, 47, 0, 5, 29 | Turns that went unused, and a challenge for each | The same two heirs |
+| Audio back | 550 ms | 5.1, 6.9, 7.5 s | 2.3, 6.1 s | 20, 47, 0, 5, 27 | The slower of a call's two re-INVITEs | The same two heirs |
+| New calls ring | 305 ms | 7.6, 10.4, 10.5 s | 0.15, 5.2 s | 19, 46, 0, 5, 30 | Full loops, and saves of 200 to 280 ms | The holder of the busiest trunk, which was also such an heir |
+
+A server counts as finished with the last request that passed it, whichever server owned the call. The members computed for 13% of their time, sent for 21% and waited for the disk for 3%. A sync took 2 ms.
+
+### Why the last were last
+
+| Cause | Measurement |
+|---|---|
+| Only a callee's leg keeps the phone's second flow. A caller on TLS waits 100 ms, is looked up through the leader, gets an anchor and is saved. | From adoption to the re-INVITE it took 0.9 s typically, and 2.4 s on the five busiest heirs. A phone on UDP took 60 to 80 ms. Of 5,480 ends on TLS that were moved, 5,350 were callers. |
+| Heirs are uneven, since calls follow their dead address or their trunk. | Heirs with about 200 calls were done after 2 to 4 s, those with 650 after 4 to 5 s, and the two largest after 8.6 and 10.8 s. |
+| An heir's loop runs the first calls' repairs before it adopts the rest. | From a claim's commit to the call's adoption took 0.17 s typically, and up to 2.4 s on the busiest heirs. One heir's time in the kernel doubled while its memory grew from 510 to 890 MB. |
+| No carrier's rate was used. | The two busiest mostly got 100 to 900 re-INVITEs a second, and gave no 503. An end that was challenged took 1.2 to 2.8 s from adoption, and others 0.2 to 0.5. Ends with audio came no sooner than those without. |
+| The ledger's window | The leader took 25 to 29 MB/s from 1.5 to 6 s after the loss, while 2 to 4 MB waited. Before the loss it took 9.3. |
+| Probes | Ends were sent 1,800 OPTIONS a second before the loss, and about 5,000 from then on. Most calls have no audio here, which would spare them. |
+
+Before the loss the leader sent 6,700 packets a second to the servers for the ledger, 6,500 to its followers, 3,600 for leases and 900 for the root store. It received 3,000 segments with requests, and sent 6,300 with only 0.5 MB of answers.
+
+### Each failure
+
+| Finding | Cause |
+|---|---|
+| 3 lost calls | Each was a phone on UDP that sent [a REFER to the dead address](stranded-reinvites.md#a-refer-to-the-dead-address) within 0.6 s of the loss. It took our re-INVITE, and hung up when the REFER timed out after 32 s. |
+| 19 bills 3.1 to 3.2 s short, without a doubt | An overloaded end's BYE arrived after 0, 0.8, 2.3 and 4.0 s. The last gap was taken for proof that the first of them was the fourth copy, although two had come between. |
+| 115 other wrong bills | 88 were 1 to 1.5 s short with a doubt of 2 s, and fit a late second copy that was read as the third. 25 had a needless doubt, and 2 on TLS were 4 s short within theirs. All but one of the 134 ended when the lab hung up 30,000 calls in 3 s, and none in the takeover. |
+| 758 wrong refusals | Phones on TLS called over a connection to a lost address, and gave themselves a 503 when it failed. The judge excuses such a call only if it gets no answer. It was left as strict. |
+| 31 phones that did not ring | The lab called them from two carriers that send only to lost addresses, so the calls never reached a server. |
+
+The profiles of this run came out empty, because my script gave the API a parameter that it refuses.
+
 ## More calls
 
 The same scenario with shorter calls, so that 30,000 are still up. The rate holds for 30 s before the loss and 30 s after it. Both runs are void, as the lab was 0.6 and 1.2 s late.

@@ -2,38 +2,54 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/ledger"
+	"stayline/internal/store"
 	"stayline/internal/store/replica"
 )
 
 // tally is what was done in some time.
 type tally struct {
 	calls, batches, wrong int
-	writes                []time.Duration
+	writes, urgent        []time.Duration
+}
+
+func ms(times []time.Duration, share float64) float64 {
+	if slices.Sort(times); len(times) == 0 {
+		return math.NaN()
+	}
+	return times[int(share*float64(len(times)-1))].Seconds() * 1000
 }
 
 func (t tally) describe(length time.Duration) string {
 	if len(t.writes) == 0 {
 		return "no calls"
 	}
-	slices.Sort(t.writes)
-	ms := func(share float64) float64 { return t.writes[int(share*float64(len(t.writes)-1))].Seconds() * 1000 }
-	return fmt.Sprintf("%.0f calls/s, %.0f batches/s, %d wrong, a write p50 %.2f p99 %.1f worst %.0f ms",
-		float64(t.calls)/length.Seconds(), float64(t.batches)/length.Seconds(), t.wrong, ms(0.5), ms(0.99), ms(1))
+	return fmt.Sprintf("%.0f calls/s, %.0f batches/s, %d wrong, a write p50 %.2f p99 %.1f worst %.0f ms, an urgent one p50 %.0f p99 %.0f",
+		float64(t.calls)/length.Seconds(), float64(t.batches)/length.Seconds(), t.wrong, ms(t.writes, 0.5), ms(t.writes, 0.99), ms(t.writes, 1),
+		ms(t.urgent, 0.5), ms(t.urgent, 0.99))
 }
 
 // traffic makes calls that arrive at random: each is admitted, saved twice, and ended with its record.
 type traffic struct {
-	hold time.Duration
+	hold     time.Duration
+	sessions []*ledger.Session
+	loseOdd  func() // Stops the servers at odd addresses.
+	halved   atomic.Bool
+	waiting  atomic.Int64 // Writes.
+
 	mu   sync.Mutex
 	done tally
 }
@@ -64,18 +80,29 @@ func startCalls(ctx context.Context, logs []replica.Log, o options) *traffic {
 	if o.rate == 0 {
 		return t
 	}
-	sessions := make([]*ledger.Session, len(logs))
+	odd, cancel := context.WithCancel(ctx)
+	t.sessions, t.loseOdd = make([]*ledger.Session, len(logs)), func() {
+		t.halved.Store(true)
+		cancel()
+	}
 	for i, log := range logs {
-		sessions[i] = ledger.NewSession(ctx, ledger.SessionConfig{
+		t.sessions[i] = ledger.NewSession([]context.Context{ctx, odd}[i%2], ledger.SessionConfig{
 			Log: countedLog{log, t}, Self: ident.Incarnation(i + 1), Run: 1, Uptime: func() time.Duration { return time.Since(began) }, OnFenced: func() {},
 		})
 	}
 	go func() {
 		for next := time.Now(); ctx.Err() == nil; next = next.Add(time.Duration(rand.ExpFloat64() * 1e9 / float64(o.rate))) {
 			time.Sleep(time.Until(next))
-			t.write(sessions[rand.N(len(sessions))], newCall(), 1)
+			server := rand.N(len(logs))
+			if t.halved.Load() {
+				server -= server % 2
+			}
+			if t.waiting.Load() < int64(o.rate)*2 { // In place of admission.
+				t.write(t.sessions[server], newCall(o.size), 1)
+			}
 		}
 	}()
+	go t.probe(ctx, t.sessions[0])
 	// In place of the archives.
 	go func() {
 		for clock.Pause(ctx, 500*time.Millisecond) {
@@ -101,19 +128,19 @@ func text(size int) []byte {
 	data := make([]byte, 0, size+64)
 	for len(data) < size {
 		from := rand.N(3) * 32
-		data = fmt.Appendf(data, "%s%016x", common[from:from+32], rand.Uint64())
+		data = strconv.AppendUint(append(data, common[from:from+32]...), rand.Uint64(), 16)
 	}
 	return data[:size]
 }
 
-func newCall() ledger.Call {
+func newCall(size int) ledger.Call {
 	tenant := 0 // One tenant has 60% of the calls.
 	if rand.N(10) >= 6 {
 		tenant = rand.N(400)
 	}
 	return ledger.Call{
 		ID: ident.CallID(fmt.Sprintf("%016x%08x", rand.Uint64(), rand.Uint32())), Via: netip.AddrFrom4([4]byte{192, 0, 2, byte(rand.N(24))}),
-		OpenSince: time.Now(), Uses: []string{fmt.Sprint("tenant/", tenant)}, Summary: text(100), Audio: text(100), Value: text(2048),
+		OpenSince: time.Now(), Uses: []string{fmt.Sprint("tenant/", tenant)}, Summary: text(100), Audio: text(100), Value: text(size),
 	}
 }
 
@@ -121,11 +148,15 @@ func (t *traffic) write(session *ledger.Session, call ledger.Call, step int) {
 	write, began := ledger.Write{Call: call}, time.Now()
 	switch step {
 	case 1:
-		write.Value = call.Value[:1024]
+		write.Value = call.Value[:len(call.Value)/2]
 	case 4:
 		write = ledger.Write{Call: ledger.Call{ID: call.ID, Serial: call.Serial}, Record: call.Value[:400], End: true}
 	}
+	t.waiting.Add(1)
 	ledger.Submit(session, ledger.Usual, &ledger.Save{Writes: []ledger.Write{write}}, func(saved ledger.Saved, err error) {
+		if t.waiting.Add(-1); errors.Is(err, store.ErrClosed) {
+			return
+		}
 		right := err == nil && saved.Refusal == 0 && saved.Serial > call.Serial
 		t.count(func(t *tally) {
 			if t.writes = append(t.writes, time.Since(began)); !right {

@@ -26,7 +26,8 @@ import (
 type options struct {
 	log                    string
 	members, servers, rate int
-	length, hold           time.Duration
+	size, claims           int
+	length, hold, settle   time.Duration
 	profile                string
 }
 
@@ -38,8 +39,11 @@ func main() {
 	flag.IntVar(&o.members, "members", 3, "members")
 	flag.IntVar(&o.servers, "servers", 24, "servers, each with its own session and connections")
 	flag.IntVar(&o.rate, "rate", 1000, "calls a second, of four writes each; 0 measures an idle cluster")
+	flag.IntVar(&o.size, "size", 2048, "bytes of a call's value")
+	flag.IntVar(&o.claims, "claims", 0, "if not 0, the leader's site of experiments/ledger-link/sites is lost, and each survivor claims so many bytes")
 	flag.DurationVar(&o.length, "for", 20*time.Second, "how long to measure")
 	flag.DurationVar(&o.hold, "hold", 2*time.Second, "how long a call lasts")
+	flag.DurationVar(&o.settle, "settle", 3*time.Second, "how long both logs have to come to the best leader")
 	flag.StringVar(&o.profile, "profile", "", "a prefix for the members' CPU profiles")
 	flag.Parse()
 	run := measure
@@ -85,13 +89,19 @@ func measure(o options) error {
 	if _, err := ledger.Do(ctx, logs[0], &ledger.Open{}); err != nil {
 		return err
 	}
-	time.Sleep(3 * time.Second) // Until both logs have the same leader.
+	time.Sleep(o.settle)
 	calls := startCalls(ctx, logs, o)
 	time.Sleep(o.hold + time.Second)
-	before := members.usage()
-	calls.reset()
-	time.Sleep(o.length)
-	used, done := members.usage().minus(before), calls.reset()
-	fmt.Printf("%s members=%d servers=%d offered=%d: %s; %s\n", o.log, o.members, o.servers, o.rate, done.describe(o.length), used.describe(o.length, done))
+	report := func() {
+		before := members.usage()
+		calls.reset()
+		time.Sleep(o.length)
+		used, done := members.usage().minus(before), calls.reset()
+		fmt.Printf("%s members=%d servers=%d offered=%d: %s; %s\n", o.log, o.members, o.servers, o.rate, done.describe(o.length), used.describe(o.length, done))
+	}
+	if report(); o.claims > 0 {
+		fmt.Println(calls.loseSite(members, o.claims))
+		report()
+	}
 	return nil
 }

@@ -7,9 +7,11 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"runtime/pprof"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -62,9 +64,17 @@ func serveMember(o options) error {
 	} else {
 		config.Serve = followEtcdLog(ctx, root).serve
 	}
-	if _, err := member.Start(ctx, config); err != nil {
+	m, err := member.Start(ctx, config)
+	if err != nil {
 		return err
 	}
+	m.SetLeaderRank(given.Node)
+	lapses := make(chan os.Signal, 1)
+	signal.Notify(lapses, syscall.SIGUSR1)
+	go func() {
+		<-lapses
+		m.LeaderLost(founders[0].Name)
+	}()
 	_, err = io.Copy(io.Discard, os.Stdin)
 	return err
 }
@@ -98,7 +108,7 @@ func startMembers(site storetest.Site) (started processes, _ error) {
 
 func (ps processes) stop() {
 	for _, p := range ps {
-		_ = p.input.Close()
+		_, _ = p.input.Close(), p.Process.Signal(syscall.SIGCONT)
 	}
 	for _, p := range ps {
 		_ = p.Wait()
@@ -135,7 +145,7 @@ func (u usage) describe(length time.Duration, done tally) string {
 	for _, seconds := range u.cpu {
 		total += seconds
 	}
-	text := fmt.Sprintf("members %.3f cores (busiest %.3f), %d MB resident", total/length.Seconds(), slices.Max(u.cpu)/length.Seconds(), u.resident>>20)
+	text := fmt.Sprintf("members %.3f cores (busiest %.3f, number %d), %d MB resident", total/length.Seconds(), slices.Max(u.cpu)/length.Seconds(), 1+slices.Index(u.cpu, slices.Max(u.cpu)), u.resident>>20)
 	if done.calls > 0 {
 		text += fmt.Sprintf(", %.0f µs a call, %.0f µs a batch, %d bytes of each disk a call",
 			total*1e6/float64(done.calls), total*1e6/float64(done.batches), int(u.written)/len(u.cpu)/done.calls)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/store/replica"
 )
 
@@ -42,5 +43,27 @@ func TestACommandThatIsTooLargeIsRefusedWithoutABatch(t *testing.T) {
 	Submit(s, Usual, &Fence{Server: 2}, func(Fenced, error) {})
 	if !errors.Is(refusal, replica.ErrTooLarge) || log.batches != 1 {
 		t.Errorf("it got %v, and %d batches were sent", refusal, log.batches)
+	}
+}
+
+func TestNoFenceOfALostSiteWaitsForAnother(t *testing.T) {
+	log := &farLog{}
+	s := NewSession(t.Context(), SessionConfig{Log: log, Self: 1, Run: 1, Uptime: func() time.Duration { return 0 }})
+	for lost := range ident.Incarnation(50) {
+		Submit(s, Urgent, &Fence{Server: 2 + lost}, func(Fenced, error) {})
+	}
+	if log.batches != 50 {
+		t.Errorf("%d of 50 have left", log.batches)
+	}
+}
+
+func TestFullBatchesDoNotWaitForThoseOnTheirWayToAnotherSite(t *testing.T) {
+	log := &farLog{}
+	s := NewSession(t.Context(), SessionConfig{Log: log, Self: 1, Run: 1, Uptime: func() time.Duration { return 0 }})
+	for range 2 * maxWhenFull {
+		Submit(s, Usual, &Save{Writes: []Write{{Record: make([]byte, fullBatch)}}}, func(Saved, error) {})
+	}
+	if log.batches != maxWhenFull {
+		t.Errorf("%d have left", log.batches)
 	}
 }

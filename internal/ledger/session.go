@@ -16,8 +16,10 @@ import (
 
 const (
 	// maxInFlight is how many batches of one lane may wait for the log. Beyond freeInFlight each must be later than
-	// the last, which spreads them over a commit between sites.
-	maxInFlight, freeInFlight = 16, 4
+	// the last, which spreads them over a commit between sites. Full ones leave at once, up to maxWhenFull.
+	maxInFlight, freeInFlight, maxWhenFull = 16, 4, 24
+	// maxUrgent is the same for urgent batches, which leave at once. A lost site brings some for each of its servers.
+	maxUrgent = 256
 	// A batch follows another that is still in flight only when it is full or that one is late. Each costs the members
 	// a round of messages and a write to disk, so commands that come close together should share one.
 	fullBatch = 256 << 10
@@ -171,14 +173,16 @@ func (l *lane) push(request coded, done receiver) {
 func (l *lane) due(now time.Duration) bool {
 	inFlight := l.sent - l.answered
 	switch {
-	case len(l.unsent) == 0 || inFlight >= maxInFlight:
+	case len(l.unsent) == 0:
 		return false
-	case inFlight == 0 || l.urgent:
-		return true
+	case l.urgent:
+		return inFlight < maxUrgent
+	case inFlight == 0 || len(l.unsent) > 1:
+		return inFlight < maxWhenFull
 	case inFlight < freeInFlight:
-		return len(l.unsent) > 1 || now-l.sentAt >= lateAfter
+		return now-l.sentAt >= lateAfter
 	}
-	return len(l.unsent) == 1 && now-l.sentAt >= lateAfter*time.Duration(inFlight-freeInFlight+2) // Full batches mean that the log lags.
+	return inFlight < maxInFlight && now-l.sentAt >= lateAfter*time.Duration(inFlight-freeInFlight+2)
 }
 
 func (l *lane) send() {

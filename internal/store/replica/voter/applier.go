@@ -48,7 +48,7 @@ func newApplier(c *core, state *State) *applier {
 
 func (a *applier) add(job applyJob) {
 	a.backlog.Add(int64(costOf(job.message.GetEntries())))
-	a.jobs.Add(job, queue.NoLimit) // See maxBacklog and maxUnapplied.
+	a.jobs.Add(job, queue.NoLimit) // See window and maxUnapplied.
 }
 
 // awaitBacklog is for one goroutine. It reports false if ctx ends first.
@@ -126,6 +126,7 @@ func (a *applier) applyAll(ctx context.Context, job applyJob) error {
 			_ = node.Step(response) // It takes any from the applier.
 		}
 		a.core.memory.noteApplied(entries)
+		a.core.proposals.noteApplied(job.proposals)
 	})
 	if a.core.snapshotter.due(size) {
 		a.core.snapshotter.take(a.state, a.point)

@@ -22,8 +22,8 @@ import (
 const (
 	maxAppend = 256 << 10
 	// What the leader may have under way to one follower.
-	maxInflightAppends = 2048
-	maxInflightBytes   = 2 * maxBacklog
+	maxInflightAppends = 8192
+	maxInflightBytes   = 2 * mostWindow
 )
 
 // Status is what a voter knows of the group. It never changes: Changed is closed when there is a newer one.
@@ -261,6 +261,8 @@ func (c *core) tick(ctx context.Context) error {
 				c.applier.add(applyJob{snapshot: true})
 			}
 			c.memory.trim(c.neededAfter(node), int(c.snapshotter.size.Load()))
+			c.proposals.window.trip = c.links.majorityTrip(c.roll.Seats)
+			windowBytes.Set(float64(c.proposals.window.size()))
 			backlogBytes.Set(float64(c.proposals.backlog + c.proposals.queued + int(c.applier.backlog.Load())))
 		})
 	}

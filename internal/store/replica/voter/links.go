@@ -44,6 +44,7 @@ type link struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	heard, probed time.Time
+	trip          atomic.Int64 // The quickest round trip of late.
 }
 
 func newLinks(c *core, config Config, spawn func(func(context.Context)) bool) *links {
@@ -134,14 +135,22 @@ func (l *link) stream(conn *wire.Conn, keepingUp allowance) error {
 	if err := errors.Join(conn.GiveUpAfter(linkPatience), conn.Send()); err != nil {
 		return err
 	}
+	conn.Widen(mostWindow)
 	pacer := wire.NewPacer(conn)
 	defer pacer.Close()
-	var body []byte
+	var (
+		body     []byte
+		measured time.Time
+	)
 	for messages := []*raftpb.Message(nil); ; clear(messages) {
 		select {
 		case <-pacer.Ended():
 			return io.EOF
 		case <-l.messages.Ready():
+		}
+		if time.Since(measured) > time.Second {
+			measured = time.Now()
+			l.trip.Store(int64(conn.Trip()))
 		}
 		messages = l.messages.Take(messages)
 		for _, m := range messages {

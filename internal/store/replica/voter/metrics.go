@@ -15,6 +15,9 @@ var (
 	backlogBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stayline_ledger_backlog_bytes", Help: "Batches that this member has taken and not yet applied.",
 	})
+	windowBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stayline_ledger_window_bytes", Help: "How much of the ordinary batches this member may have unapplied in its log while it leads.",
+	})
 	syncSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "stayline_ledger_sync_seconds", Help: "Time to write and sync one group of the ledger's entries.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),

@@ -5,16 +5,13 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
-
-// maxBacklog bounds the ordinary batches that a leader has put in its log and not applied. It is all that an urgent
-// one can have to wait for. Slow disks, slow followers and a slow machine all fill it, and the rest then waits.
-const maxBacklog = 2 << 20
 
 var errNotLeader = errors.New("this member does not lead the ledger")
 
@@ -24,6 +21,9 @@ type request struct {
 	data  []byte
 	reply func([]byte) // It must not block.
 	index uint64       // Of the proposal's entry, or the one that a read must see.
+	// When the proposal was given to Raft, and how many bytes were unapplied with it.
+	admittedAt time.Time
+	ahead      int
 }
 
 // proposals are a leader's, in one term.
@@ -32,6 +32,7 @@ type proposals struct {
 	admitted         []request // Given to Raft, which has yet to say where it put them.
 	placed           []request // In the log, in order.
 	queued, backlog  int       // Bytes that wait for the log, and that wait in it for a majority.
+	window           window
 }
 
 func (p *proposals) add(r request, urgent bool) {
@@ -45,10 +46,9 @@ func (p *proposals) add(r request, urgent bool) {
 // admit gives Raft what may go now. Ordinary batches gather until a group is due or an urgent batch starts one, and
 // then share one sync and one message to each follower.
 func (p *proposals) admit(node *raft.RawNode, due func() bool, applying int) {
-	p.urgent = p.take(p.urgent, func() bool { return true })
-	room := func() bool { return p.backlog+applying < maxBacklog }
-	if len(p.ordinary) > 0 && room() && (len(p.admitted) > 0 || due()) {
-		p.ordinary = p.take(p.ordinary, room)
+	p.urgent = p.take(p.urgent, applying, math.MaxInt)
+	if len(p.ordinary) > 0 && p.backlog+applying < p.window.size() && (len(p.admitted) > 0 || due()) {
+		p.ordinary = p.take(p.ordinary, applying, p.window.size())
 	}
 	if len(p.admitted) == 0 {
 		return
@@ -63,12 +63,14 @@ func (p *proposals) admit(node *raft.RawNode, due func() bool, applying int) {
 	}
 }
 
-func (p *proposals) take(waiting []request, room func() bool) []request {
+func (p *proposals) take(waiting []request, applying, limit int) []request {
 	taken := 0
-	for ; taken < len(waiting) && room(); taken++ {
+	for ; taken < len(waiting) && p.backlog+applying < limit; taken++ {
 		r := waiting[taken]
 		if p.queued -= cost(r.data); r.ctx.Err() == nil {
-			p.admitted, p.backlog = append(p.admitted, r), p.backlog+cost(r.data)
+			p.backlog += cost(r.data)
+			r.admittedAt, r.ahead = time.Now(), p.backlog+applying
+			p.admitted = append(p.admitted, r)
 		}
 	}
 	return slices.Delete(waiting, 0, taken)
@@ -92,6 +94,13 @@ func (p *proposals) upTo(index uint64) []request {
 	committed := slices.Clone(p.placed[:count])
 	p.placed = slices.Delete(p.placed, 0, count)
 	return committed
+}
+
+func (p *proposals) noteApplied(applied []request) {
+	now := time.Now()
+	for _, r := range applied {
+		p.window.note(cost(r.data), r.ahead, now.Sub(r.admittedAt))
+	}
 }
 
 // A round of reads follows one that is under way after overlapAfter, so that far members cost a read one round trip and not two.

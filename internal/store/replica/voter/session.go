@@ -19,7 +19,7 @@ import (
 )
 
 // sessionWindow bounds the bytes of one connection's unanswered requests. Past it, the member stops reading.
-const sessionWindow = 2 * maxBacklog
+const sessionWindow = 4 << 20
 
 // session serves one connection from a client.
 type session struct {

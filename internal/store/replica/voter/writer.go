@@ -14,7 +14,7 @@ import (
 
 // maxUnapplied is how far a follower's applying may lag before it stores no more. The leader then sends no more
 // than maxInflightBytes, and holds proposals back if it needs this follower for a majority.
-const maxUnapplied = 4 * maxBacklog
+const maxUnapplied = 8 << 20
 
 // writeJob is one of the following.
 type writeJob struct {

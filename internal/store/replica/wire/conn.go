@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"stayline/internal/base/ident"
 	"stayline/internal/base/rawconn"
 	"stayline/internal/store/replica"
@@ -72,6 +70,7 @@ func (r countingReader) Read(data []byte) (int, error) {
 func newConn(secure *tls.Conn) *Conn {
 	c := &Conn{secure: secure, out: bufio.NewWriterSize(secure, bufferSize)}
 	c.in = bufio.NewReaderSize(countingReader{secure, &c.reads}, bufferSize)
+	c.bearLoss()
 	return c
 }
 
@@ -180,21 +179,6 @@ func (c *Conn) Send(frames ...Frame) error {
 		c.Write(frame)
 	}
 	return c.out.Flush()
-}
-
-// GiveUpAfter ends the connection when sent data stays unacknowledged for that long. TCP would back off for as long
-// as a partition lasts, and for as long again after it.
-func (c *Conn) GiveUpAfter(patience time.Duration) error {
-	raw, err := c.secure.NetConn().(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return err
-	}
-	if failed := raw.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
-	}); failed != nil {
-		return failed
-	}
-	return err
 }
 
 // Close never blocks, as TLS's own farewell could. It drops what TCP has not sent, and ends a Read or Send.

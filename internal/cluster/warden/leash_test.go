@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -98,12 +99,13 @@ func TestALeashedCommandRestsThroughABriefLapseAndGoesOn(t *testing.T) {
 	nettest.Must(t, command.Start())
 	pid := awaitPid(t.Context(), file)
 	extend(0)
-	for state := byte(0); state != 'T'; time.Sleep(time.Millisecond) {
-		stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
-		nettest.Must(t, err)
-		if state, _ = parseStat(stat); state == 'D' { // It is in the middle of starting a child, which is stopped.
-			break
-		}
+	rests := func(pid int) bool {
+		stat, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat") // A child may have ended.
+		state, _ := parseStat(stat)
+		return state == 'T'
+	}
+	for !rests(pid) && !slices.ContainsFunc(childrenOf(strconv.Itoa(pid)), rests) { // It may be in the middle of starting that child.
+		time.Sleep(time.Millisecond)
 	}
 	nettest.Must(t, os.WriteFile(file+".go", nil, 0o600))
 	time.Sleep(200 * time.Millisecond)

@@ -16,6 +16,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [gate-without-commits](gate-without-commits.md): Why a packet on loopback renews the gate, and neither a transaction nor BPF.
 - [when-to-report](when-to-report.md): How a member tells "they are gone" from "I was gone".
 - [forgetting-a-stall](forgetting-a-stall.md): Why one stall that all machines share no longer lengthens the lease for minutes, and what that costs.
+- [leeway](leeway.md): Why one stall lengthens a grant only to 280 ms, and the rest is a wait that a lost site drops.
 - [common-stalls](common-stalls.md): Why the cluster waits when all servers are slow together.
 - [one-time](one-time.md): Why the cluster has one time, whatever the machines' clocks say.
 

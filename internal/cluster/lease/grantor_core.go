@@ -195,7 +195,7 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 	var found Findings
 	wait := c.waitFor(now)
 	for _, g := range c.grants {
-		lapsed := len(found.Lapsed)
+		lapsed, leeway := len(found.Lapsed), c.leeway(g)
 		switch inc := g.server.Incarnation; {
 		case g.server.Fenced:
 			if c.reached(now, g.quietAt()) {
@@ -204,13 +204,13 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 		case g.last.Surrendered:
 			found.Lapsed = append(found.Lapsed, inc)
 		case now >= c.witnessedUntil:
-		case c.reached(now, max(g.lapsesAt(c.witnessedFrom), c.awaitedUntil(g, wait))):
+		case c.reached(now, max(g.lapsesAt(c.witnessedFrom, leeway), c.awaitedUntil(g, wait))):
 			found.Lapsed = append(found.Lapsed, inc)
 		default:
 			if g.last.Asking && c.reached(now, g.askingSince.Add(c.slack)) {
 				found.noteAsker(inc, g.last.Hung)
 			}
-			if c.reached(now, max(g.suspectAt(c.witnessedFrom), c.awaitedUntil(g, wait).Add(-g.last.Lease/2))) {
+			if c.reached(now, max(g.suspectAt(c.witnessedFrom).Add(leeway/2), c.awaitedUntil(g, wait).Add(-g.last.Lease/2))) {
 				found.Silent = append(found.Silent, inc)
 			}
 		}
@@ -325,14 +325,14 @@ func (g *grant) end() clock.Boot {
 }
 
 // lapsesAt is when to report the server, given that the grantor has been a sound witness since from.
-func (g *grant) lapsesAt(from clock.Boot) clock.Boot {
+func (g *grant) lapsesAt(from clock.Boot, leeway time.Duration) clock.Boot {
 	at := g.until
 	if g.lackingSince != 0 {
-		at = min(at, g.lackingSince.Add(g.last.Lease/2))
+		at = min(at, g.lackingSince.Add((g.last.Lease+leeway)/2))
 	}
 	grace := max(g.last.Lease, Cautious)
 	from = max(from, g.assumedLoans) // Until then it was this grantor that kept the server from a lease.
-	return max(at, g.excusedUntil, from.Add(grace), g.heldAt.Add(g.last.Patience))
+	return max(at.Add(leeway), g.excusedUntil, from.Add(grace+leeway), g.heldAt.Add(g.last.Patience))
 }
 
 // suspectAt is when half the lease has passed in silence.

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 )
 
@@ -77,7 +78,10 @@ func (c *HolderCore) Deadline() clock.Boot {
 
 // Lease is the length that the holder asks for now.
 func (c *HolderCore) Lease(now clock.Boot) time.Duration {
-	return c.length.at(now)
+	if c.view.Level < level.Five { // The grantors may know no leeway.
+		return c.length.wanted(now)
+	}
+	return c.length.granted(now)
 }
 
 // Interval is the time between renewals.
@@ -218,7 +222,7 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 		Base: c.length.base(), Lease: c.Lease(now), Patience: c.Patience,
 		Holding: c.holding(), Asking: c.askedWithin(now, AskFor), StandingIn: c.standingIn(),
 	}
-	r.Stalls = c.stalls.at(now)
+	r.Stalls, r.Leeway = c.stalls.at(now), c.length.wanted(now)-r.Lease
 	r.Hung = c.hungAt != 0 && now.Sub(c.hungAt) < AskFor
 	if !c.deafTo(now, g) {
 		r.GrantorRun = g.last.GrantorRun
@@ -265,7 +269,7 @@ func (c *HolderCore) byMajority(of func(*grantorState) clock.Boot) clock.Boot {
 
 // deafTo reports whether a grantor's answer is half a lease overdue. The holder then only probes it.
 func (c *HolderCore) deafTo(now clock.Boot, g *grantorState) bool {
-	return g.awaited != 0 && now.Sub(g.awaited) >= c.Lease(now)/2
+	return g.awaited != 0 && now.Sub(g.awaited) >= c.length.wanted(now)/2
 }
 
 func (c *HolderCore) become(state Kind, effects *HolderEffects) {

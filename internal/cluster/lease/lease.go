@@ -70,6 +70,8 @@ type Renewal struct {
 	Stalls     Stalls              `cbor:"181,keyasint,omitzero" level:"2"`
 	// Hung, with Asking, says that one of its loops hangs, which no congestion of the store explains.
 	Hung bool `cbor:"195,keyasint,omitzero" level:"3"`
+	// Leeway has the server reported as if Lease were that much longer, unless its site or rack is lost. It lengthens no grant.
+	Leeway time.Duration `cbor:"12,keyasint,omitzero" level:"5"`
 }
 
 // Status goes from a grantor to one holder: in answer to each renewal, and unasked when Findings change.

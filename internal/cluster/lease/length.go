@@ -31,6 +31,8 @@ type length struct {
 	began         clock.Boot
 	usual         time.Duration // A moving mean of the waits.
 	recent, older peak
+	lone          peak // What slow renewals call for that have not come again. See leeway.go.
+	slow          slowRun
 	firstShared   peak
 	stall         stall
 	sharedAt      clock.Boot // Of the last stall that was shared; zero for never.
@@ -72,7 +74,13 @@ func (l *length) interval() time.Duration {
 	return min(l.base()/4, max(l.base(), Cautious)/10)
 }
 
-func (l *length) at(now clock.Boot) time.Duration {
+// wanted is how long the server should be able to stay silent.
+func (l *length) wanted(now clock.Boot) time.Duration {
+	return max(l.granted(now), l.lone.at(now, stretchFor))
+}
+
+// granted is the part of that in which it may also act.
+func (l *length) granted(now clock.Boot) time.Duration {
 	l.settle(now)
 	lease := max(l.base(), l.stall.lease, l.recent.at(now, stretchFor), l.firstShared.at(now, sharedFor), l.older.at(now, rememberFor))
 	if now.Sub(l.began) < stretchFor {
@@ -90,7 +98,12 @@ func (l *length) answered(now clock.Boot, took time.Duration) {
 // waited takes the time from sending one renewal that a majority granted until the next was granted.
 func (l *length) waited(now clock.Boot, wait time.Duration) {
 	// The round trip itself hardly varies, so it counts only twice.
-	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()-l.roundTrip/2), Longest(l.configured)))
+	stretched := min(l.step(wait*5/2-l.interval()-l.roundTrip/2), Longest(l.configured))
+	if most := onceStretched(l.configured); stretched > most && !l.slow.again(now, wait) {
+		l.lone.note(now, stretchFor, stretched)
+		stretched = most
+	}
+	l.recent.note(now, stretchFor, stretched)
 	// A longer wait was an outage, which no short lease would have bridged.
 	if wait < Cautious {
 		l.usual = cmp.Or(l.usual, wait)

@@ -181,7 +181,7 @@ func (s *Shortcuts) Hear(m *raftpb.Message) bool {
 	defer s.mu.Unlock()
 	switch m.GetType() {
 	case raftpb.MsgPreVote:
-		s.rivals.asked[m.GetFrom()] = request{m, time.Now()}
+		s.rivals.note(m)
 	case raftpb.MsgPreVoteResp:
 		return m.GetReject() || !s.rivals.oneGoesFirst()
 	case raftpb.MsgAppResp:

@@ -19,12 +19,16 @@ type rivals struct {
 	asked map[uint64]request // The last from each member, since a leader was heard.
 	own   *raftpb.Message
 	order []quorum.ID // Empty if this campaign gives way to nobody.
+	// tailTerm is the last in whose election it has helped another. See tail.go.
+	tailTerm uint64
 }
 
 type request struct {
 	message *raftpb.Message
 	at      time.Time
 }
+
+func (r *rivals) note(m *raftpb.Message) { r.asked[m.GetFrom()] = request{m, time.Now()} }
 
 func (r *rivals) recent() (requests []*raftpb.Message) {
 	for _, asked := range r.asked {

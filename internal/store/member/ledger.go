@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 	"stayline/internal/store/probe"
@@ -275,6 +276,7 @@ func (l *ledgerLog) start(_ context.Context, plan plan) (server, error) {
 	v, err := voter.Start(voter.Config{
 		Disk: open, State: l.state, Dialer: wire.NewDialer(l.self.Endpoint, l.client.TLS()), Retain: l.retain, Log: l.log,
 		Stretch: func() int { return l.pace().stretch() }, VotesApart: l.votesApart,
+		SendsTail: func() bool { return l.client.Level() >= level.Five },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errBroken, err)

@@ -100,7 +100,7 @@ func (s Site) LedgerClient(t testing.TB) *client.Client {
 
 // Start runs node i's member. In place of a grantor, it reports each list of members as installed.
 func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive member.Archive, ledger *voter.State, log *slog.Logger) (*member.Member, error) {
-	client.NoteLevel(level.Two)
+	client.NoteLevel(level.Highest)
 	go client.Mirror(ctx, cluster.MembersKey, func(_ store.Revision, changes []store.Entry) {
 		for _, change := range changes {
 			if members, err := codec.Decode[cluster.Members](change.Value); err == nil {

@@ -47,6 +47,7 @@ type core struct {
 	shortcuts   *election.Shortcuts
 	fail        func(error)
 	stretch     func() int
+	sendsTail   func() bool
 	status      atomic.Pointer[Status]
 
 	mu               sync.Mutex
@@ -312,6 +313,8 @@ func (c *core) Campaign(order ...quorum.ID) {
 	c.drive(func(node *raft.RawNode) {
 		if c.shortcuts.MayCampaign(time.Duration(c.stretch())*ElectionTicks*Heartbeat, order) {
 			_ = node.Campaign()
+			c.settle()
+			c.sendTail(node)
 		}
 	})
 }

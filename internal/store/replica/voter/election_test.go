@@ -16,9 +16,11 @@ import (
 )
 
 // undriven returns the first of three members. The test stands for the others, and nothing is sent or stored.
-func undriven(t *testing.T) *core {
+func undriven(t *testing.T) *core { return undrivenAs(t, 1) }
+
+func undrivenAs(t *testing.T, id quorum.ID) *core {
 	seats, state := []quorum.Seat{{ID: 1}, {ID: 2}, {ID: 3}}, NewState(&counter{})
-	log, err := disk.Create(t.TempDir(), seats[0])
+	log, err := disk.Create(t.TempDir(), seats[id-1])
 	nettest.Must(t, err)
 	nettest.Must(t, log.Begin(disk.Roll{Seats: seats}, "founded", state.Empty))
 	v := &Voter{config: Config{Disk: log, State: state, Retain: defaultRetain, Log: slog.New(slog.DiscardHandler)}}

@@ -76,9 +76,7 @@ func (c *core) receive(from quorum.Seat, messages ...*raftpb.Message) {
 			// One for another ID was meant for a disk that this member no longer has.
 			if quorum.ID(m.GetTo()) == c.self.ID {
 				c.links.open(from).heard = time.Now()
-				if c.shortcuts.Hear(m) {
-					_ = node.Step(m) // It refuses only answers from those that are no members.
-				}
+				c.hear(node, m)
 			}
 		}
 	})

@@ -43,7 +43,9 @@ type Config struct {
 	Stretch func() int
 	// VotesApart, if set, says whether a vote may be kept beside the log now.
 	VotesApart func() bool
-	Log        *slog.Logger
+	// SendsTail, if set, says whether every member knows the messages of election.Shortcuts.Tail.
+	SendsTail func() bool
+	Log       *slog.Logger
 }
 
 // Voter is one run of a member's Raft. A learner is one too.
@@ -81,7 +83,7 @@ func (v *Voter) start() error {
 	if err != nil {
 		return err
 	}
-	c := &core{self: v.config.Disk.Self, memory: memory, roll: found.Start.Roll, handed: found.Start.Index, fail: v.fail, stretch: v.config.Stretch}
+	c := &core{self: v.config.Disk.Self, memory: memory, roll: found.Start.Roll, handed: found.Start.Index, fail: v.fail, stretch: v.config.Stretch, sendsTail: v.config.SendsTail}
 	if c.stretch == nil {
 		c.stretch = func() int { return 1 }
 	}

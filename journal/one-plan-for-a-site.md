@@ -42,3 +42,7 @@ The other five waited 1.4 to 6 ms, and four of those were behind another loan th
 - Opening an anchor takes 9 µs, of which 55% is page faults on new memory. A survivor that inherits 1,600 would have its last address open after 14 ms. Anchors made in advance would save half of that, for memory on every standby.
 - Each lost server still has a fence of its own. One write for a site was not built.
 - The rest is the lease of 160 ms, the way of the loan, and the spacing of packets: about 230 ms.
+
+## One list and one deal
+
+Calls whose addresses are out of reach are dealt one by one, and a site's servers are listed once, at their reports, by a plan in which all the suspects are lost.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/store"
@@ -107,6 +108,22 @@ func TestClaimsNeedAFenceOrAnOffer(t *testing.T) {
 	want(t, "a later fence's answer", must(ledgertest.Submit(c, &ledger.Fence{Server: 1})), fenced)
 	want(t, "the head", ledger.Inspect(log.State, &ledger.FindCall{ID: id(1)}), ledger.Head{Owner: 3, Epoch: 2})
 	want(t, "none left", list().NoneLeft, true)
+}
+
+func TestEachDealtCallIsInOneSurvivorsList(t *testing.T) {
+	const calls = 60
+	log, among, listed := ledgertest.New(), cluster.Deal{2, 3, 4}, 0
+	lost := log.Session(t.Context(), 1)
+	for n := range calls {
+		save(lost, write(n, 0))
+	}
+	for _, to := range among {
+		for _, call := range must(ledger.Get(t.Context(), log, &ledger.ListDealt{ListShare: ledger.ListShare{Of: 1}, Dealt: []netip.Addr{x}, Among: among, To: to})).Calls {
+			listed++
+			want(t, "the survivor", among.To(call.ID), to)
+		}
+	}
+	want(t, "the calls listed", listed, calls)
 }
 
 func TestBindingsUnderAnOldEpochAreRefused(t *testing.T) {

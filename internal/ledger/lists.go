@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
+	"stayline/internal/cluster"
 )
 
 // FindCall asks who owns a call. One that was never admitted counts as gone.
@@ -76,7 +78,27 @@ func (share *Share) code(c *coder) {
 	number(c, &share.LastChange)
 }
 
-func (q *ListShare) answer(s *State) Share {
+func (q *ListShare) answer(s *State) Share { return (&ListDealt{ListShare: *q}).answer(s) }
+
+// ListDealt is ListShare, and also asks for one server's part of the calls that are filed under some more addresses.
+type ListDealt struct {
+	ListShare
+	Dealt []netip.Addr
+	Among cluster.Deal
+	To    ident.Incarnation
+}
+
+// Since is the level that brought it.
+func (*ListDealt) Since() level.Level { return level.Five }
+
+func (q *ListDealt) code(c *coder) {
+	q.ListShare.code(c)
+	list(c, &q.Dealt, addr)
+	list(c, (*[]ident.Incarnation)(&q.Among), number)
+	number(c, &q.To)
+}
+
+func (q *ListDealt) answer(s *State) Share {
 	owned := s.owned[q.Of]
 	share := Share{NoneLeft: len(owned) == 0}
 	if w := s.writers[q.Of]; w != nil {
@@ -86,6 +108,12 @@ func (q *ListShare) answer(s *State) Share {
 	for via, filed := range owned {
 		if q.All || slices.Contains(q.Via, via) {
 			ids = slices.AppendSeq(ids, maps.Keys(filed))
+		} else if slices.Contains(q.Dealt, via) {
+			for id := range filed {
+				if q.Among.To(id) == q.To {
+					ids = append(ids, id)
+				}
+			}
 		}
 	}
 	slices.Sort(ids)

@@ -55,6 +55,7 @@ var (
 		query[ListNotes, NotePage](), query[GetBacklog, Backlog](),
 		query[FindNotes, FoundNotes](),
 		query[ListWaiting, Waiting](), query[Survey, Surveyed](), query[Tally, Tallied](),
+		query[ListDealt, Share](),
 	}
 	tags = tagsOf(commands, queries)
 )

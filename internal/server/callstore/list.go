@@ -11,7 +11,7 @@ import (
 )
 
 // Share selects calls of another server.
-type Share = ledger.ListShare
+type Share = ledger.ListDealt
 
 // Listing is what one read of the ledger shows of a server's calls.
 type Listing struct {
@@ -30,7 +30,11 @@ type Listed struct {
 
 // List gives done nil if the ledger refuses.
 func (s *Store) List(share Share, done func(*Listing)) {
-	ledger.Ask(s.ledger, ledger.Urgent, &share, via(s.env.Loop.Hurry, func(found ledger.Share, err error) {
+	var query ledger.Query[ledger.Share] = &share
+	if len(share.Dealt) == 0 { // Every level has this one.
+		query = &share.ListShare
+	}
+	ledger.Ask(s.ledger, ledger.Urgent, query, via(s.env.Loop.Hurry, func(found ledger.Share, err error) {
 		if err != nil {
 			done(nil)
 			return

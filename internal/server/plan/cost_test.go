@@ -20,8 +20,8 @@ func BenchmarkTheLossOfASite(b *testing.B) {
 		var lost []ident.Incarnation
 		for inc := range ident.Incarnation(50) {
 			lost = append(lost, inc+1)
-			p.Without(inc + 1).Share(100)
-			p.Without(lost...).Share(100)
+			p.Without(inc+1).Share(100, 1)
+			p.Without(lost...).Share(100, 1)
 		}
 		for range 2 {
 			for _, inc := range lost {

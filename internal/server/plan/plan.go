@@ -16,7 +16,7 @@ import (
 	"stayline/internal/cluster"
 )
 
-// Plan is the same for all servers that have the same view. Without, Heirs and Relief are for one goroutine.
+// Plan is the same for all servers that have the same view. Without, Heirs, Relief and Share are for one goroutine.
 type Plan struct {
 	view *cluster.View
 	// candidates may be given work, oldest first. It is empty only when no server is live.
@@ -27,6 +27,8 @@ type Plan struct {
 	spare      []spareAddress                    // The candidates' own addresses.
 	// heirs has an entry for each address whose holder is fenced or draining.
 	heirs map[netip.Addr]ident.Incarnation
+
+	shares map[shareOf]Share // shares.go
 
 	addresses []cluster.Address // In order.
 	held      map[string]int    // The number of addresses in each site.
@@ -57,7 +59,7 @@ func newPlan(view *cluster.View, addresses []cluster.Address) *Plan {
 	servers := view.SortedServers()
 	plan := &Plan{
 		view: view, addresses: addresses, candidates: candidates(slices.DeleteFunc(slices.Clone(servers), view.BeyondCut)),
-		heirs: map[netip.Addr]ident.Incarnation{}, held: map[string]int{}, without: map[string]*Plan{},
+		heirs: map[netip.Addr]ident.Incarnation{}, held: map[string]int{}, without: map[string]*Plan{}, shares: map[shareOf]Share{},
 	}
 	if len(plan.candidates) == 0 {
 		return plan
@@ -305,38 +307,6 @@ func (p *Plan) spareFor(call cluster.Owned) netip.Addr {
 		return netip.Addr{}
 	}
 	return p.spare[best[hash(call.ID)%len(best)]].ip
-}
-
-// Adopter returns who takes the call. One whose address has been retired is in nobody's share.
-func (p *Plan) Adopter(call cluster.Owned) ident.Incarnation {
-	switch holder := p.Holder(call.Via); {
-	case holder != 0 && holder != call.Owner:
-		return holder
-	case p.view.Fenced(call.Owner):
-		return p.Coordinator(call.Owner)
-	}
-	return p.Near(call.ID, call.Owner)
-}
-
-// Coordinator returns the one survivor that looks at all of a lost server's calls: it takes those that are in nobody's
-// share, and removes the server when none is left. It returns 0 if no server is live.
-func (p *Plan) Coordinator(lost ident.Incarnation) ident.Incarnation {
-	if len(p.candidates) == 0 {
-		return 0
-	}
-	return p.candidates[uint64(lost)%uint64(len(p.candidates))].Incarnation
-}
-
-// Share lists the addresses by which calls come to the server.
-func (p *Plan) Share(server ident.Incarnation) []netip.Addr {
-	var ips []netip.Addr
-	for ip := range p.view.Addresses {
-		if p.Holder(ip) == server {
-			ips = append(ips, ip)
-		}
-	}
-	slices.SortFunc(ips, netip.Addr.Compare)
-	return ips
 }
 
 // Local lists the call's addresses that the server held before the fault.

@@ -173,8 +173,8 @@ func TestEveryCallIsInItsAdoptersShare(t *testing.T) {
 			change(view, ident.Incarnation(lost+1), fence)
 		}
 		plan := plan.New(view)
-		if adopter := plan.Adopter(call); !view.Live(adopter) || !slices.Contains(plan.Share(adopter), call.Via) {
-			t.Fatalf("the call is filed under %v, and its adopter %d lists %v", call.Via, adopter, plan.Share(adopter))
+		if adopter := plan.Adopter(call); !view.Live(adopter) || !slices.Contains(plan.Share(adopter, 1).Via, call.Via) {
+			t.Fatalf("the call is filed under %v, and its adopter %d lists %v", call.Via, adopter, plan.Share(adopter, 1))
 		}
 	})
 }

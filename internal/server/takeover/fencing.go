@@ -1,13 +1,13 @@
 package takeover
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/ledger"
-	"stayline/internal/server/part"
 )
 
 const (
@@ -16,6 +16,9 @@ const (
 	// About this many servers write the root store's fence at its first report, and all at the next. Each write that loses
 	// passes through that log ahead of the addresses' moves.
 	firstFencers = 12
+	// So many servers in each site write all the fences of a large loss, together and by one plan. The rest join in after
+	// the time of a write. Copies from all would fill a new leader's links, on which TCP has yet to gather speed.
+	siteFencers = 3
 )
 
 type report struct {
@@ -34,30 +37,34 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	if first {
 		t.reported[inc] = report{t.Now(), verdict.Unheard, verdict.Asked}
 	}
-	if t.ahead[inc] == nil || first && t.outgrown(inc) { // One that gave up its lease was never suspected.
+	t.suspected[inc] = t.Now() // One that gave up its lease never was.
+	if t.ahead[inc] == nil || first && t.outgrown(inc) {
 		t.listAhead(inc)
 	}
-	if !first || len(t.View.Servers) <= firstFencers || t.Rand.IntN(len(t.View.Servers)) < firstFencers {
+	if t.writesFence(inc, first) {
 		t.do.FenceRoot(t.fenceOf(inc))
 	}
 	t.fenceLedger(inc)
 }
 
+// writesFence reports whether this server is among those that fence another in the root store at this report.
+func (t *Takeover) writesFence(inc ident.Incarnation, first bool) bool {
+	suspects := t.suspects()
+	if len(suspects) <= fewLost {
+		return !first || len(t.View.Servers) <= firstFencers || t.Rand.IntN(len(t.View.Servers)) < firstFencers
+	}
+	older := 0
+	for _, other := range t.View.Servers {
+		if other.Incarnation < t.Self && other.Sound() && other.Place.Site == t.View.Servers[t.Self].Place.Site && !slices.Contains(suspects, other.Incarnation) {
+			older++
+		}
+	}
+	return older < siteFencers || t.Now().Sub(t.reported[inc].at) > t.QuickWrite()
+}
+
 // IsReported reports whether the grantors have lately said that a server's lease has run out.
 func (t *Takeover) IsReported(inc ident.Incarnation) bool {
 	return t.Now().Sub(t.reported[inc].at) < reportLifetime && !t.reported[inc].asked
-}
-
-// lostWith returns a server and all the others that are suspected or reported, as when a rack or a site is lost.
-func (t *Takeover) lostWith(inc ident.Incarnation) []ident.Incarnation {
-	lost := []ident.Incarnation{inc}
-	for other, ahead := range t.ahead {
-		// A suspicion comes half a lease before its report, and a fence a write after that, or an election.
-		if other != inc && t.View.Live(other) && (t.Now().Sub(ahead.askedAt) < t.Allow(t.Lease, part.WriteTrips) || t.Now().Sub(t.reported[other].at) < reportLifetime) {
-			lost = append(lost, other)
-		}
-	}
-	return lost
 }
 
 // fenceOf returns the server's entry as its fence is to leave it.
@@ -66,7 +73,7 @@ func (t *Takeover) fenceOf(inc ident.Incarnation) cluster.Server {
 	if report := t.reported[inc]; report.unheard > 0 {
 		server.HeardAt = report.at.Add(-report.unheard)
 	}
-	server.Heirs, server.Asked = t.withLoans(inc, t.Plan.Without(t.lostWith(inc)...).Heirs(inc)), t.reported[inc].asked
+	server.Heirs, server.Asked = t.withLoans(inc, t.Plan.Without(t.suspects()...).Heirs(inc)), t.reported[inc].asked
 	return server
 }
 

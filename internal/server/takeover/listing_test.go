@@ -2,9 +2,12 @@ package takeover
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
@@ -42,29 +45,83 @@ func twoSites(servers ident.Incarnation) (view *cluster.View, site []ident.Incar
 	return view, site
 }
 
-func listener(view *cluster.View, lists map[ident.Incarnation][]netip.Addr) *Takeover {
-	return New(parttest.Env(looptest.New(), view, view.Last, parttest.Dead), Effects{
-		List:        func(share callstore.Share, _ func(*callstore.Listing)) { lists[share.Of] = share.Via },
-		FenceRoot:   func(cluster.Server) {},
-		FenceLedger: func(ident.Incarnation, func(ledger.Fenced, error)) {},
+// listener has logs that answer at once, and hold no calls. It notes what it is asked to list.
+func listener(view *cluster.View, self ident.Incarnation, lists map[ident.Incarnation][]callstore.Share) (*Takeover, *looptest.Loop) {
+	loop := looptest.New()
+	t := New(parttest.Env(loop, view, self, parttest.Dead), Effects{
+		List: func(share callstore.Share, done func(*callstore.Listing)) {
+			lists[share.Of] = append(lists[share.Of], share)
+			loop.Post(func() { done(&callstore.Listing{}) })
+		},
+		FenceRoot: func(cluster.Server) {},
+		FenceLedger: func(_ ident.Incarnation, done func(ledger.Fenced, error)) {
+			loop.Post(func() { done(ledger.Fenced{}, nil) })
+		},
+		Fenced: func(ident.Incarnation) {},
+		Claim:  func([]Bid) {},
 	})
+	t.Reconcile = t.Sweep
+	return t, loop
 }
 
-func TestTheListsAheadOfASitesLossHoldTheWholeShare(t *testing.T) {
-	view, site := twoSites(36)
-	lists := map[ident.Incarnation][]netip.Addr{}
-	s := listener(view, lists)
+func (t *Takeover) suspectAndReport(site []ident.Incarnation) {
 	for _, inc := range site {
-		s.Suspected(inc)
+		t.Suspected(inc)
 	}
-	for _, inc := range site[:fewLost] { // They were suspected before it was clear what is lost.
-		s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: inc})
-	}
-	share := s.Plan.Without(site...).Share(s.Self)
 	for _, inc := range site {
-		if slices.ContainsFunc(share, func(ip netip.Addr) bool { return !slices.Contains(lists[inc], ip) }) || len(lists[inc]) > 2*len(share) {
-			t.Errorf("the calls of %d were listed by %v, for the share %v", inc, lists[inc], share)
+		t.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: inc})
+	}
+}
+
+func TestEachOfALostSitesServersIsListedOnceAndTakenAtItsOwnFence(t *testing.T) {
+	for _, fixed := range []bool{false, true} {
+		view, site := twoSites(36)
+		for ip, address := range view.Addresses {
+			if address.Fixed = fixed; fixed {
+				view.Addresses[ip], view.Standbys = address, nil
+			}
 		}
+		lists := map[ident.Incarnation][]callstore.Share{}
+		s, loop := listener(view, view.Last, lists)
+		s.suspectAndReport(site)
+		for _, inc := range site {
+			next := *s.View
+			next.Servers = maps.Clone(next.Servers)
+			server := next.Servers[inc]
+			server.Fenced = true
+			next.Servers[inc] = server
+			s.SetView(&next)
+			s.NoteFences()
+			s.Quiet(inc)
+			if loop.Advance(time.Millisecond); s.lost[inc].account.ListedAt.IsZero() {
+				t.Errorf("fixed %t: the calls of %d wait", fixed, inc)
+			}
+		}
+		for i, inc := range site {
+			want := 1
+			if i < fewLost { // They were suspected before it was clear what is lost.
+				want++
+			}
+			if got := lists[inc]; len(got) != want || !reflect.DeepEqual(got[want-1], s.query(inc, s.Plan.Share(s.Self, inc))) {
+				t.Errorf("fixed %t: the calls of %d were listed by %v", fixed, inc, got)
+			}
+		}
+	}
+}
+
+func TestAFewSurvivorsWriteALostSitesFencesUnlessThatTakesLong(t *testing.T) {
+	view, site := twoSites(36)
+	var writes [2]int
+	for self := site[len(site)-1] + 1; self <= view.Last; self++ {
+		s, loop := listener(view, self, map[ident.Incarnation][]callstore.Share{})
+		for round := range writes {
+			s.do.FenceRoot = func(cluster.Server) { writes[round]++ }
+			s.suspectAndReport(site)
+			loop.Advance(s.QuickWrite() + time.Millisecond)
+		}
+	}
+	if want := [2]int{siteFencers * len(site), len(site) * len(site)}; writes != want {
+		t.Errorf("%v fences were written at first and later, and not %v", writes, want)
 	}
 }
 
@@ -74,7 +131,7 @@ func BenchmarkTheLossOfASite(b *testing.B) {
 		view, site := twoSites(servers)
 		b.Run(fmt.Sprint(servers), func(b *testing.B) {
 			for b.Loop() {
-				s := listener(view, map[ident.Incarnation][]netip.Addr{})
+				s, _ := listener(view, view.Last, map[ident.Incarnation][]callstore.Share{})
 				for _, inc := range site {
 					s.Suspected(inc)
 				}

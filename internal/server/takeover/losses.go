@@ -13,6 +13,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/server/callstore"
+	"stayline/internal/server/plan"
 	"stayline/internal/sip/txn"
 )
 
@@ -31,7 +32,8 @@ type loss struct {
 	unlisted     []func() // What waits for the first list of its calls.
 	quiet        bool
 	listing      bool
-	replanned    bool // Another server has been fenced since the last list was asked for.
+	// taken is the share of the last list that was taken. It is nil if all has to be reopened.
+	taken *plan.Share
 	// inheriting holds the calls that this server has listed as its share, until their claims are settled.
 	inheriting map[ident.CallID]bool
 	resweep    loop.Timer
@@ -92,10 +94,6 @@ func (t *Takeover) NoteFences() {
 				}
 			}
 			t.recent = append(t.recent[max(0, len(t.recent)-keptLosses+1):], l)
-			// Whatever was planned for this server is now someone else's.
-			for _, other := range t.lost {
-				other.replanned = true
-			}
 			t.fenceLedger(server.Incarnation)
 			t.do.Fenced(server.Incarnation)
 			t.Log.Warn("server fenced", "server", server.Name, "fenced_incarnation", server.Incarnation)

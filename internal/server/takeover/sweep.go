@@ -12,6 +12,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/callstore"
+	"stayline/internal/server/plan"
 )
 
 const (
@@ -32,8 +33,16 @@ func (t *Takeover) Sweep() {
 		if !t.IsQuiet(inc) {
 			continue
 		}
-		if t.fenceLedger(inc); t.final[inc] != nil && !l.listing && !t.listingAhead(inc) && (l.replanned || len(l.inheriting) == 0 && !l.resweep.Running()) {
-			t.sweep(inc, l)
+		if t.fenceLedger(inc); t.final[inc] == nil || l.listing || t.listingAhead(inc) {
+			continue
+		}
+		if ahead := t.takeListAhead(inc); ahead != nil {
+			l.taken = &ahead.share
+			t.takeShare(l, ahead.found)
+		}
+		// Another fence calls for a list only if it has added to this server's share.
+		if share := t.planOfLosses().Share(t.Self, inc); l.taken == nil || !l.taken.Covers(share) || len(l.inheriting) == 0 && !l.resweep.Running() {
+			t.list(l, share)
 		}
 	}
 }
@@ -42,21 +51,15 @@ func (t *Takeover) Sweep() {
 // the gate, and nobody answers those.
 func (t *Takeover) Resweep() {
 	for _, l := range t.lost {
-		l.replanned = true
+		l.taken = nil
 	}
 }
 
-// sweep takes this server's share of a lost server's calls, from the list that was read ahead or from a new one.
-func (t *Takeover) sweep(inc ident.Incarnation, l *loss) {
-	l.replanned = false
-	if found := t.takeListAhead(inc); found != nil {
-		t.takeShare(l, found)
-		return
-	}
-	l.listing = true
-	coordinates := t.Plan.Coordinator(inc) == t.Self
-	share := callstore.Share{Of: inc, Via: t.Plan.Share(t.Self), All: coordinates && t.Now().Sub(l.account.QuietAt) > strayTime}
-	t.do.List(share, func(found *callstore.Listing) {
+func (t *Takeover) list(l *loss, share plan.Share) {
+	l.listing, l.taken = true, &share
+	query := t.query(l.account.Lost, share)
+	query.All = t.Plan.Coordinator(l.account.Lost) == t.Self && t.Now().Sub(l.account.QuietAt) > strayTime
+	t.do.List(query, func(found *callstore.Listing) {
 		l.listing = false
 		t.takeShare(l, found)
 		t.Sweep()
@@ -77,7 +80,12 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	if !found.LastAlive.IsZero() {
 		l.lastAlive = l.stoppedAt(found.LastAlive, t.QuickWrite())
 	}
-	share := slices.DeleteFunc(found.Calls, func(o callstore.Listed) bool { return t.Plan.Adopter(o.Owned) != t.Self })
+	now := t.planOfLosses()
+	share := slices.DeleteFunc(found.Calls, func(o callstore.Listed) bool { return now.Adopter(o.Owned) != t.Self })
+	// What it leaves to others now would have to be listed again.
+	if mine := now.Share(t.Self, l.account.Lost); l.taken != nil && l.taken.Covers(mine) {
+		l.taken = &mine
+	}
 	for i := range share {
 		if t.do.Revise != nil {
 			t.do.Revise(&share[i])

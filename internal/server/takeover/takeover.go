@@ -2,7 +2,7 @@
 // events come in as method calls, and effects go out through Effects.
 //
 //	event       what follows
-//	Suspected   list this survivor's share of the server's calls, ahead of need (listing.go)
+//	Suspected   list this survivor's share of the server's calls, ahead of need; a site's, at their reports (listing.go)
 //	Reported    fence the server in the root store and in the ledger, both at once (fencing.go)
 //	NoteFences  open an account of the loss (losses.go)
 //	Quiet       allow the holder to inherit addresses and, once the ledger has the fence too, allow Sweep
@@ -14,6 +14,7 @@ package takeover
 
 import (
 	"net/netip"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
@@ -63,10 +64,11 @@ type Takeover struct {
 	*part.Env
 	do Effects
 
-	ahead    map[ident.Incarnation]*listAhead // The suspected.
-	reported map[ident.Incarnation]report     // The reported, until they are fenced.
-	lost     map[ident.Incarnation]*loss      // The fenced, until they are removed.
-	recent   []*loss                          // The last few, also after that.
+	suspected map[ident.Incarnation]time.Time
+	ahead     map[ident.Incarnation]*listAhead // The lists of the suspected.
+	reported  map[ident.Incarnation]report     // The reported, until they are fenced.
+	lost      map[ident.Incarnation]*loss      // The fenced, until they are removed.
+	recent    []*loss                          // The last few, also after that.
 	// final has the ledger's answer to the fence of each server in the view. That is nil while it is awaited.
 	final map[ident.Incarnation]*ledger.Fenced
 	// undelivered has the calls that wait to be claimed.
@@ -77,7 +79,7 @@ type Takeover struct {
 func New(env *part.Env, effects Effects) *Takeover {
 	return &Takeover{
 		Env: env, do: effects,
-		ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
+		suspected: map[ident.Incarnation]time.Time{}, ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
 		final: map[ident.Incarnation]*ledger.Fenced{}, undelivered: map[lostCall]*pending{},
 	}
 }

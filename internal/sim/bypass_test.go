@@ -91,3 +91,33 @@ func TestAnEmergencyCallWhoseAudioPassesStaysWithItsLostAddress(t *testing.T) {
 		s.hangUp(caller, service)
 	})
 }
+
+// The service answers before the loss is noticed, or long after.
+func TestAnEmergencyCallRingsOnceThoughItsTrunksServerIsLost(t *testing.T) {
+	for _, plan := range []Plan{{}, {Fixed: true}, {Connected: true}} {
+		for _, rings := range []time.Duration{time.Second / 2, 6 * time.Second} {
+			plan.Office = true
+			tellEach(t, plan, []int{1, 2, 3}, func(s *stage, after int) {
+				const stall = 25 * time.Second
+				w := s.world
+				s.pause(2 * time.Second)
+				w.store.stalled = w.now + stall
+				w.faults.noteBlow(span{w.now, w.now + stall + recoveryTime}, w.nodes...)
+				s.pause(3 * time.Second)
+				caller, service := s.callHelp()
+				s.pause(time.Second / 2)
+				w.faults.strike(Fault{Kind: Crash}, w.nodes[(w.indexOf(s.bob)+after)%w.plan.Servers])
+				s.pause(rings)
+				service.Answer()
+				s.within(5*time.Second, "both ends hear", func() bool { return s.hears(caller, service) && s.hears(service, caller) })
+				if last := w.street.ends[len(w.street.ends)-1]; last != service {
+					s.broken("%v rings too", last)
+				}
+				caller.HangUp(trace.HungUp)
+				s.within(5*time.Second, "the service is cleared", service.Over)
+				s.pause(w.store.stalled - w.now)
+				s.expectOneRecord()
+			})
+		}
+	}
+}

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnEmergencyCallNeedsNeitherTheStoreNorAnyOtherServer`, and `test/repro/calls-emergency-matrix` with real nodes. The script is `test/repro/calls-emergency-fails-with-trunks-server-in-stall`.
 
-**Cost and what is left.** A carrier that takes calls only from the trunk's own address refuses this one. The call then waits for the trunk for 32 s, where a moving trunk had 4 s. A call that was ringing through the lost server rings a second time.
+**Cost and what is left.** A carrier that takes calls only from the trunk's own address refuses this one. The call then waits for the trunk for 32 s, where a moving trunk had 4 s. A call that was ringing through the lost server [rang a second time](calls-ringing-emergency-call-rings-twice-in-stall.md).

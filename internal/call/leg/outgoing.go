@@ -57,6 +57,8 @@ type Outgoing struct {
 	withAck bool
 	// paced says that it has waited for its carrier's turn, as its answer to a challenge then does too.
 	paced bool
+	// ahead says that it is a Sustainer's, and renewed that one has restarted the session timer at its 2xx.
+	ahead, renewed bool
 	// firstAt is when this owner first sent it under its present CSeq.
 	firstAt time.Time
 
@@ -88,8 +90,9 @@ type Outgoing struct {
 	// Unheard is set by an heir. A 200 of that time may have died with the owner, after waiting behind a slow save.
 	Unheard liveness.Outage `cbor:"-"`
 	// quiet counts the calls of CountQuiet since the end's last sign of life.
-	quiet    int
-	oversize oversize
+	quiet     int
+	oversize  oversize
+	rejoining rejoining
 }
 
 func (o *Outgoing) first() bool     { return o != nil && o.URI != "" }
@@ -102,7 +105,7 @@ func (o *Outgoing) deadline() time.Time {
 	if o == nil {
 		return time.Time{}
 	}
-	return txn.Earliest(o.Deadline(), o.GiveUp)
+	return txn.Earliest(o.Deadline(), o.GiveUp, o.rejoining.deadline())
 }
 
 // Prepare makes this the leg's first INVITE, for the given waiting end. The save that follows holds enough to repeat
@@ -245,7 +248,7 @@ func (o *Outgoing) forget(l *Leg) {
 // response takes any response to any INVITE of ours, even to an earlier owner's.
 func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
 	seq, tag := res.CSeq().SeqNo, res.To().Params.GetOr("tag", "")
-	if o != nil && o.Matches(res) && !o.oversize.takes(s, res, flow) {
+	if o != nil && (o.rejoining.takes(s, o, res) || o.Matches(res) && !o.oversize.takes(s, res, flow)) {
 		return
 	}
 	if res.StatusCode >= 300 {
@@ -295,7 +298,8 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 		s.Out = nil
 		s.offers().answered(o, res)
 	case res.IsSuccess():
-		o.accepted(s, res)
+		s.establish(res)
+		o.connect(s, res)
 	default:
 		mayRing := func(other *Leg) bool { return other != s.Leg && other.Calling() && other.Out != nil }
 		switch unknown := res.StatusCode == sipgo.StatusBadExtension; {
@@ -342,9 +346,9 @@ func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
 	s.Call.Progressed(s.Leg, Progress{Status: status, EarlyMedia: o.takeAnswer(s, answer), Reliable: reliable})
 }
 
-// accepted takes the 200 to a first INVITE.
-func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
-	if s.establish(res); !o.Proceeding && !o.Unheard.To.IsZero() {
+// connect takes the 200 that answers a first INVITE.
+func (o *Outgoing) connect(s Side, res *sipgo.Response) {
+	if !o.Proceeding && !o.Unheard.To.IsZero() {
 		s.Life.Interrupt(o.Unheard, s.Now)
 	}
 	s.Life.CalleeAnswered(s.Now)

@@ -217,10 +217,11 @@ func (s Recovery) loseAddress() {
 	case !out.first():
 		out.forget(s.Leg)
 	default:
-		out.ViaGone = true
-		if out.cancelAnew(); s.Calling() {
-			s.Call.Redial(s.Leg)
-			s.Note(LegsChanged) // An heir would take the callee's 487 for a refusal.
+		out.ViaGone, out.rejoining = true, rejoining{}
+		if out.cancelAnew(); out.mayRejoin(s.Side) {
+			s.Note(LegsChanged)
+		} else if s.Calling() {
+			s.redial()
 		}
 	}
 }

@@ -55,6 +55,9 @@ func (s Side) SettleAnswer() {
 
 // SettleSession sends the ACK, re-INVITE or probe that the end needs.
 func (s Side) SettleSession() {
+	if s.Out.first() {
+		s.Out.rejoining.settle(s, s.Out)
+	}
 	s.Ack.settle(s)
 	s.Route().settleLeaving()
 	s.offers().settle()

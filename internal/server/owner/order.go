@@ -58,16 +58,16 @@ func (c *hosted) noteResponse(res *sipgo.Response) {
 }
 
 // mayTrail reports whether the lane's last request may leave after one that is now sent from the address.
-func (o *Owner) mayTrail(l *lane, ip netip.Addr) bool {
+func (o *Owner) mayTrail(c *hosted, l *lane, ip netip.Addr) bool {
 	last := o.View.Addresses[l.ip].Holder
-	return l.waits() || last != o.View.Addresses[ip].Holder && o.View.Live(last) && o.View.Reachable(l.ip)
+	return l.waits() || last != o.View.Addresses[ip].Holder && o.View.Live(last) && o.viewFor(c).Reachable(l.ip)
 }
 
 func (o *Owner) sendInOrder(c *hosted, message call.Message) {
 	ip := message.Flow.Local.Addr()
 	// The answer to a stray message may end the dialog of any leg that has gone.
 	ahead := c.findLane(func(l *lane) bool {
-		return (l.leg == message.Leg && (message.Repeated || l.outdatedBy(message)) || message.Leg == 0 && (l.waits() || l.unanswered != nil)) && o.mayTrail(l, ip)
+		return (l.leg == message.Leg && (message.Repeated || l.outdatedBy(message)) || message.Leg == 0 && (l.waits() || l.unanswered != nil)) && o.mayTrail(c, l, ip)
 	})
 	if ahead != nil {
 		waiting := message // Only this copy is on the heap.
@@ -97,7 +97,7 @@ func (o *Owner) afterRequests(c *hosted, then func()) {
 }
 
 func (o *Owner) laneAhead(c *hosted) *lane {
-	return c.findLane(func(l *lane) bool { return l.waits() || l.unanswered != nil && o.mayTrail(l, netip.Addr{}) })
+	return c.findLane(func(l *lane) bool { return l.waits() || l.unanswered != nil && o.mayTrail(c, l, netip.Addr{}) })
 }
 
 func (o *Owner) afterFlush(c *hosted, l *lane, then func()) {

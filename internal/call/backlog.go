@@ -1,6 +1,8 @@
 package call
 
 import (
+	"slices"
+
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
@@ -31,10 +33,46 @@ func (c *call) Reassure(env *Env, e Received) []Message {
 	return answers
 }
 
+func (c *call) Spent(e Received) bool {
+	l := c.legOf(e.Message)
+	return l != nil && !c.revocable() && leg.Side{Leg: l}.Inbox().Spent(leg.Received(e))
+}
+
+func (c *call) Sustain(env *Env, waiting []Received) []Message {
+	if c.revocable() || !c.answered() || c.findLeg(func(l *leg.Leg) bool { return l.Timer.Seconds > 0 }) == nil && !c.undoable.lapsing(env.Now) {
+		return nil
+	}
+	each := func(act func(leg.Sustainer)) []Message {
+		s := c.newStep(env)
+		for _, l := range c.Legs {
+			sustainer := leg.Sustainer{Side: s.On(l)}
+			for _, e := range waiting {
+				if c.legOf(e.Message) == l {
+					sustainer.Waiting = append(sustainer.Waiting, leg.Received(e))
+				}
+			}
+			act(sustainer)
+		}
+		return s.Messages
+	}
+	var refusal []Message
+	if c.undoable.lapsing(env.Now) { // Its step has restarted a timer of which the end knows nothing, and no refresh can be undone.
+		refusal = c.Reassure(env, waiting[0])
+	}
+	messages := slices.Concat(refusal, each(leg.Sustainer.Follow), each(leg.Sustainer.Refresh))
+	if len(messages) > 0 {
+		c.undoable = nil
+	}
+	return messages
+}
+
+// revocable reports whether a message may yet take the last step back, which would forget what has been sent since.
+func (c *call) revocable() bool { return c.unmade != nil || !c.referredAt.IsZero() }
+
 // aheadOfStep lets a leg act on a message while the call waits for a save.
 func (c *call) aheadOfStep(env *Env, e Received, act func(leg.Inbox, leg.Received)) []Message {
 	l := c.legOf(e.Message)
-	if l == nil || l.State != leg.Up || c.unmade != nil || !c.referredAt.IsZero() { // Those steps may yet be undone.
+	if l == nil || l.State != leg.Up || c.revocable() {
 		return nil
 	}
 	s := c.newStep(env)
@@ -47,7 +85,7 @@ func (c *call) aheadOfStep(env *Env, e Received, act func(leg.Inbox, leg.Receive
 
 func (c *call) Settled() bool {
 	changing := func(l *leg.Leg) bool { return l.State != leg.Up || l.Unconfirmed() || len(l.Replies.Owed) > 0 }
-	return c.answered() && !c.Ended && c.Transfer == nil && c.unmade == nil && c.referredAt.IsZero() && c.Script == nil && c.findLeg(changing) == nil
+	return c.answered() && !c.Ended && c.Transfer == nil && !c.revocable() && c.Script == nil && c.findLeg(changing) == nil
 }
 
 // OnlyTalks reports whether all that a step does beside its save is what Follow passes on.

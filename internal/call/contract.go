@@ -317,7 +317,12 @@ type Machine interface {
 	// Reassure keeps an end from giving up a request that has long waited for its step, or for that step's save. A request
 	// that it refuses stays refused.
 	Reassure(env *Env, message Received) []Message
-	// Undone reports, once, that Reassure has taken the last step back, and how many messages that step had. They must not leave,
+	// Spent reports whether Reassure or Sustain has left nothing for the step of a message that waits.
+	Spent(message Received) bool
+	// Sustain keeps the ends' sessions from lapsing while the last step waits for its save. It is given that step's message, if it had
+	// one, and those that wait. A leg to which it sends a Repeated message must not be sent any of that step's.
+	Sustain(env *Env, waiting []Received) []Message
+	// Undone reports, once, that Reassure or Sustain has taken the last step back, and how many messages that step had. They must not leave,
 	// and the call must be saved again.
 	Undone() (sends int, undone bool)
 	// Settled reports whether every end is in the call and none is about to leave it. No bill or transfer then depends on when

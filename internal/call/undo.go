@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/call/leg"
+	"stayline/internal/sip/txn"
 )
 
 // undoable is a call as it was before its last step took an end's re-INVITE or UPDATE. If that step's save outlasts the end's
@@ -16,6 +17,7 @@ type undoable struct {
 	request sipgo.Message
 	sentAt  time.Time // The step's messages have left once that has changed.
 	sends   int
+	lapses  time.Time // When the first of the sessions did.
 }
 
 // beforeChange returns nil unless the event is such a request, in a call that only two talking ends can change.
@@ -25,8 +27,16 @@ func (c *call) beforeChange(env *Env, event Event) *undoable {
 	if request == nil || !request.IsInvite() && request.Method != sipgo.UPDATE || !c.answered() || c.Ended || c.Transfer != nil || c.Script != nil {
 		return nil
 	}
-	return &undoable{value: codec.Encode(c), request: request, sentAt: env.SentAt}
+	u := &undoable{value: codec.Encode(c), request: request, sentAt: env.SentAt}
+	for _, l := range c.Legs {
+		if l.State == leg.Up {
+			u.lapses = txn.Earliest(u.lapses, l.Timer.Lapses)
+		}
+	}
+	return u
 }
+
+func (u *undoable) lapsing(now time.Time) bool { return u != nil && leg.Lapsing(u.lapses, now) }
 
 // after returns nil if the step needs no save, or has done what a later save cannot take back.
 func (u *undoable) after(c *call, out *Effects) *undoable {

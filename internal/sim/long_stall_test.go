@@ -35,3 +35,41 @@ func TestHoldsInALongStallOfTheLedgerCostNoCall(t *testing.T) {
 		s.hangUpSlowly(caller, callee)
 	})
 }
+
+// An end whose session is not refreshed hangs up, here 60 s after its last refresh.
+func TestSessionsOutlastAnyStallOfTheLedger(t *testing.T) {
+	type play struct {
+		stall, after time.Duration
+		holders      int
+	}
+	var plays []play
+	for _, stall := range []time.Duration{20 * time.Second, 65 * time.Second, 5 * time.Minute} {
+		for _, after := range []time.Duration{2 * time.Second, 30 * time.Second, 44 * time.Second} {
+			plays = append(plays, play{stall, after, 1}, play{stall, after, 2})
+		}
+	}
+	tellEach(t, Plan{}, plays, func(s *stage, p play) {
+		w := s.world
+		s.carrier.Quirks.SessionTimer, s.alice.Quirks.SessionTimer = true, true
+		caller, callee := s.call(s.carrier, alice, s.alice)
+		s.pause(p.after)
+		w.store.ledgerStalled = w.now + p.stall
+		w.faults.noteBlow(span{w.now, runLimit}, w.nodes...)
+		holders, held := []*end{callee, caller}[:p.holders], 0
+		for _, e := range holders {
+			e.Hold(true, func(status int) {
+				if e.holding = status == 200; e.holding {
+					held++
+				}
+			})
+			s.pause(time.Second)
+		}
+		if s.pause(p.stall + 70*time.Second); caller.Over() || callee.Over() || held != len(holders) {
+			s.broken("%v or %v has left, or only %d holds were accepted", caller, callee, held)
+		}
+		for _, e := range holders {
+			s.hold(e, map[*end]*end{caller: callee, callee: caller}[e], false)
+		}
+		s.hangUpSlowly(caller, callee)
+	})
+}

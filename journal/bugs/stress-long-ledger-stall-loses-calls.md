@@ -1,6 +1,4 @@
-# In a long stall of the ledger, ends hang up saved calls
-
-**Open, for a session timer of 90 s.** The rest is fixed.
+# In a long stall of the ledger, ends hung up saved calls
 
 **Found by** a model that ran whole clusters under faults, and had written none of the code. It lost about 200 of 6,648 calls in a stall of 65 s.
 
@@ -11,6 +9,7 @@
 | Before | 87 | 6 |
 | Waiting requests refused, and 100 Trying for a re-INVITE that is being saved | 91 | 11 |
 | That re-INVITE's step undone and refused too | 0 | 15 |
+| Sessions refreshed ahead of the save | 0 | 0 |
 
 **Cause.** A hold is confirmed only once it is saved, and a call takes no message meanwhile. An end whose request has no final response for 32 s hangs up.
 
@@ -22,8 +21,22 @@ If its step has been taken and only the save is missing, the call goes back to a
 **Cost.** Each re-INVITE or UPDATE from an end encodes its call once more. If the server is lost between the two writes, its heir has a hold that the end was refused, until the end's next try.
 A digit that is refused in this way may still be played once the ledger is back.
 
-**What is left.** A call that waits for a save sends no session refresh. With RFC 4028's shortest interval of 90 s, and the cluster as the refresher, the end gives up 15 s after the refresh was due.
-The lab gives a tenth of its ends such a timer. With the usual 1,800 s the stall would have to last a quarter of an hour.
-A re-INVITE cannot refresh while the end's own is pending. An UPDATE could, but the lab's ends refuse that method, as baresip does, so it was not built.
+## Session timers
 
-**Tests.** `TestHoldsInALongStallOfTheLedgerCostNoCall` for the fix, and the script for what is left.
+A call that waited for a save sent no session refresh, and answered none. With RFC 4028's shortest interval of 90 s, the end gave up 15 s after the refresh was due.
+
+| Option | Outcome |
+|---|---|
+| Refresh by UPDATE, which may cross the end's own re-INVITE | The lab's ends refuse that method, as baresip does. |
+| Demand a longer interval with 422 | It only moves the limit, and costs each such call a round trip. |
+| Take the refresh's whole step ahead of the save | A step can change the session, or ask for a lookup, and nothing would carry that out. |
+| Send the refresh ahead, and leave its answer for the ordinary step | Chosen. |
+
+**Fix.** Once a step has waited for 2 s, and a session is within 10 s of lapsing, the end's waiting re-INVITE is refused, and the end gets one of ours with what it has accepted already (`call/leg/sustain.go`). That holds whichever side is the refresher.
+Its 200 is acknowledged and restarts the timer, and nothing else changes before its step. The requests of the waiting step for that end are dropped, since their CSeq is now too low. They go again under a new one, but for a digit, which is refused.
+
+**What failed.** The first form kept calls through 65 s, and lost them in 5 minutes. The copies of refused requests and of 200s had filled the call's 64 places for datagrams, so the next 200 was dropped. Messages that have been dealt with now leave the queue.
+
+**Cost.** If the server dies between such a refresh and its ACK, an end on a fixed address or a connection may get no ACK. A call whose REFER is being saved, or that is being handed over, is not refreshed.
+
+**Tests.** `TestHoldsInALongStallOfTheLedgerCostNoCall`, `TestSessionsOutlastAnyStallOfTheLedger`, and the script.

@@ -30,3 +30,18 @@ func (s Inbox) Reassure(e Received) {
 		s.Replies.give(s.Side, server, Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "2")})
 	}
 }
+
+// Spent reports whether the message is a request that has had its refusal, the ACK of that, or a response to a re-INVITE
+// which a Sustainer has since replaced.
+func (s Inbox) Spent(e Received) bool {
+	if res, is := e.Message.(*sipgo.Response); is {
+		seq := res.CSeq()
+		return s.Out != nil && s.Out.ahead && seq.MethodName == sipgo.INVITE && res.CallID().Value() == s.CallID && seq.SeqNo > s.Ack.Seq && seq.SeqNo < s.Out.Seq
+	}
+	req := e.Message.(*sipgo.Request)
+	if req.IsCancel() || req.Method == sipgo.BYE || req.CallID().Value() != s.CallID || s.In != nil && s.In.Seq == req.CSeq().SeqNo {
+		return false
+	}
+	reply, _ := s.Replies.find(req.CSeq().SeqNo)
+	return reply.Status >= 300
+}

@@ -13,6 +13,8 @@ import (
 const (
 	// backlogTime is how long a message may wait before its call takes several steps to a save. Events can come faster than saves end.
 	backlogTime = 5 * time.Second
+	// stallTime is how long a step may wait for its save before the sessions are kept up without it.
+	stallTime = 2 * time.Second
 	// ackPatience is how long a 200 may wait for its step.
 	ackPatience = 10 * time.Second
 	// requestPatience is how long a request may go without a response. On UDP four of its copies pass that age in time.
@@ -33,13 +35,40 @@ func (o *Owner) AcknowledgeOverdue() {
 	slices.SortFunc(waiting, byID)
 	now := o.Now()
 	for _, c := range waiting {
+		var messages []call.Received
 		for i, event := range append([]call.Event{c.progress.last}, c.queue...) {
 			if received, is := event.(call.Received); is {
 				o.answerMeanwhile(c, received, i == 0, now)
+				messages = append(messages, received)
 			}
 		}
-		c.acknowledged = now
+		if c.acknowledged = now; c.mayChange() && now.Sub(c.progress.lastAt) >= stallTime {
+			o.sustain(c, messages)
+		}
 	}
+}
+
+// mayChange is false while the call's stored value is in use.
+func (c *hosted) mayChange() bool { return c.heir == 0 && c.joining == nil && !c.unstarted() }
+
+// sustain keeps the call's sessions up, and makes room in its queue for the messages that this takes.
+func (o *Owner) sustain(c *hosted, waiting []call.Received) {
+	for _, message := range c.machine.Sustain(o.env(c), waiting) {
+		if o.sendToEnd(c, message); message.Repeated && !slices.Contains(c.overtaken, message.Leg) {
+			c.overtaken = append(c.overtaken, message.Leg)
+		}
+	}
+	c.queue = slices.DeleteFunc(c.queue, func(event call.Event) bool {
+		received, is := event.(call.Received)
+		return is && (received.Message.CSeq().MethodName == sipgo.ACK || c.acknowledged.Sub(received.At) >= requestPatience) && c.machine.Spent(received)
+	})
+}
+
+// current returns a saved step's messages without the requests that sustain has overtaken.
+func (c *hosted) current(messages []call.Message) []call.Message {
+	overtaken := c.overtaken
+	c.overtaken = nil
+	return slices.DeleteFunc(messages, func(m call.Message) bool { return m.Repeated && slices.Contains(overtaken, m.Leg) })
 }
 
 // answerMeanwhile is for a message that waits for its step, or whose step waits for its save.
@@ -48,8 +77,7 @@ func (o *Owner) answerMeanwhile(c *hosted, received call.Received, stepped bool,
 		due := received.At.Add(patience)
 		return due.After(c.acknowledged) && !due.After(now)
 	}
-	mayChange := c.heir == 0 && c.joining == nil && !c.unstarted() // Else its stored value is in use.
-	if !stepped && mayChange {
+	if !stepped && c.mayChange() {
 		for _, message := range c.machine.Reauthenticate(o.env(c), received) {
 			o.sendToEnd(c, message)
 		}
@@ -58,7 +86,7 @@ func (o *Owner) answerMeanwhile(c *hosted, received call.Received, stepped bool,
 	if !stepped && ranOut(ackPatience) {
 		answers = c.machine.Acknowledge(o.env(c), received)
 	}
-	if mayChange && ranOut(requestPatience) {
+	if c.mayChange() && ranOut(requestPatience) {
 		answers = append(answers, c.machine.Reassure(o.env(c), received)...)
 	}
 	for _, answer := range answers {

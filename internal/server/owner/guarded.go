@@ -76,6 +76,14 @@ func (g *guarded) Reassure(env *call.Env, message call.Received) []call.Message 
 	return get(g, func() []call.Message { return g.machine.Reassure(env, message) })
 }
 
+func (g *guarded) Spent(message call.Received) bool {
+	return get(g, func() bool { return g.machine.Spent(message) })
+}
+
+func (g *guarded) Sustain(env *call.Env, waiting []call.Received) []call.Message {
+	return get(g, func() []call.Message { return g.machine.Sustain(env, waiting) })
+}
+
 func (g *guarded) Undone() (sends int, undone bool) {
 	g.try(func() { sends, undone = g.machine.Undone() })
 	return sends, undone

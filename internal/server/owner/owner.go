@@ -138,6 +138,7 @@ type hosted struct {
 	background *step // Being saved, while the call goes on.
 	// acknowledged is when AcknowledgeOverdue last saw the queue.
 	acknowledged time.Time
+	overtaken    []call.LegID // backlog.go
 
 	admitting // admitting.go
 	locating  // locating.go

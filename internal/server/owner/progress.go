@@ -12,7 +12,8 @@ type progress struct {
 	takenUntil time.Time // The call has had all events that came before it.
 	batchAt    time.Time
 	batchLeft  int        // How many of the events that waited at batchAt still do.
-	last       call.Event // That of the last step.
+	last       call.Event // That of the last step, which was taken at lastAt.
+	lastAt     time.Time
 }
 
 // take notes that the call gets an event while others wait. It returns at most how long those have.
@@ -27,7 +28,7 @@ func (b *progress) take(event call.Event, waiting int, now time.Time) time.Durat
 	} else if b.batchLeft == 0 {
 		b.batchAt, b.batchLeft = now, waiting
 	}
-	b.last = event
+	b.last, b.lastAt = event, now
 	return now.Sub(b.takenUntil)
 }
 

@@ -167,7 +167,7 @@ func (o *Owner) carryOut(st step) {
 	if c.sentAt = o.Now(); st.saves {
 		o.noteSaved(c)
 	}
-	for _, message := range effects.Send {
+	for _, message := range c.current(effects.Send) {
 		o.sendToEnd(c, message)
 	}
 	if o.show(c, st.dialogs); effects.Done {

@@ -12,7 +12,7 @@ That covers UDP too, since an order can wait in a link or a slow loop. `model/de
 | Who asks in a handover? | The heir, as after a loss. Or the old owner, before it lets go. | The old owner. The call would else have no owner for a round trip, and for 4 s if a phone is out of reach. Its question also follows its messages, which an heir's would not. |
 | What does an address do that was out of reach? | Reset each connection whose checkpoint skipped a holder. Or only after a time in which no server could serve it. | The second. The first would also reset most phones in calls when an heir dies before it has adopted them. |
 
-**Cost.** A handover takes one more question and answer for each of the call's addresses, during which the call runs as before. A phone that is out of reach for 4 s in a drain now loses its connection, as it does in a takeover, and the drain waits that long.
+**Cost.** A handover takes one more question and answer for each of the call's addresses, during which the call runs as before. A drain waits for a phone that is out of reach. At first [it reset that after 4 s](bugs/outage-cut-resets-carriers-connection.md), as a takeover does.
 A save has a few more bytes once an end has left. A message for a connection at an address that the stored call lacks waits for a save.
 
 **What is left out.** An owner does not wait for a holder to which its link is known to be blocked, since only the next owner can reach that end. An emergency call that the store does not have is claimed from its copy without a question.

@@ -51,12 +51,12 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 }
 
 // undelivered implements holder.Undelivered. A fixed address has no marks, so without sockets it has no connections.
-func (in *incarnation) undelivered(ip netip.Addr, of []ident.CallID, done func(map[ident.CallID]bool)) {
+func (in *incarnation) undelivered(ip netip.Addr, of []ident.CallID, urgent bool, done func(map[ident.CallID]bool)) {
 	if in.unopened[ip].Fixed {
 		done(nil)
 		return
 	}
-	in.transport.Undelivered(ip, of, done)
+	in.transport.Undelivered(ip, of, urgent, done)
 }
 
 // carrierListens reports whether a trunk's host answers its probes over connections that we open.

@@ -135,7 +135,7 @@ func (w *world) undelivered() holder.Undelivered {
 	if !w.plan.AsksHolders {
 		return nil
 	}
-	return func(_ netip.Addr, _ []ident.CallID, done func(map[ident.CallID]bool)) { done(nil) }
+	return func(_ netip.Addr, _ []ident.CallID, _ bool, done func(map[ident.CallID]bool)) { done(nil) }
 }
 
 func (in *incarnation) setView(view *cluster.View) {

@@ -1,11 +1,15 @@
-# A cut of every uplink resets a carrier's connection
+# A handover reset the connection of an end that was out of reach for 4 s
 
-**Open. Found by** a model that was asked to break the late fixes, and had written none of the code.
+**Found by** a model that was asked to break the late fixes, and had written none of the code.
 
-**How it shows.** A cut of every server's uplink for 25 s resets a carrier's TCP connection, and the request that waited in it is never answered. The script saw this: the connection is reset as one "that holds a lost owner's message", though no server was lost, and the INFO gets no response in its 32 s. A carrier ends the call at that 408 (RFC 3261 §12.2.1.2). c6a36477 keeps the carrier's own connection, and answers.
+**How it showed.** A cut of every server's uplink for 25 s reset a carrier's TCP connection, and the request that waited in it was never answered. A drain did the same to a phone that was away for 4 s. c6a36477 kept both connections.
 
-**Cause.** probably the call changes its owner in the cut, while its probes wait in the connection, and the barrier resets what holds them.
+**Cause.** A server that reaches no end hands its calls over. [The barrier](../one-barrier-between-owners.md) asked the holder in the same way as after a crash, and the holder reset the connection after 4 s. That limit is for a call that has no owner. In a handover the old owner runs the call for as long as it waits.
 
-**What was tried.** No fix has been tried yet. c6a36477 kept that connection. The barrier that resets it stays, since without it an old owner's reply could follow the claim.
+**Fix.** A handover's question resets nothing. The call stays with its owner until the end has acknowledged, or its connection is given up as any other would be. The exception is a connection that is about to close with its address.
 
-**Test.** `test/repro/outage-cut-resets-carriers-connection`, which is expected to fail.
+A drain moves its addresses only after its calls, so one phone that had gone would have kept them for 30 s, after which a stop gives its drain up. So floating addresses now go ahead once all calls that are left have waited for their ends for a second.
+
+**Cost.** A drain lasts up to 30 s if a phone in a call goes away just then, where it took 4 s. A stop that reaches its limit leaves those calls to a takeover.
+
+**Test.** `TestAHandoverWaitsForAPhoneThatIsOutOfReachAndKeepsItsConnection`, `TestAddressesDoNotWaitForACallThatWaitsForItsEnd`, and the script of this name.

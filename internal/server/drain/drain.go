@@ -29,6 +29,7 @@ const (
 type Calls interface {
 	HandOver(n int)
 	Empty() bool
+	AwaitsEnds() bool
 }
 
 // Addresses are the addresses that the server holds.
@@ -87,7 +88,8 @@ func (d *Drain) Step() {
 	if !d.calls.Empty() || d.emptySince.IsZero() {
 		d.calls.HandOver(batch)
 		// The calls of a server that is cut off are silent until its addresses have gone, so those wait for nothing.
-		if d.emptySince = d.Now(); d.View.Servers[d.Self].Standing != cluster.Unanswered {
+		// Nor do floating ones wait for an end that is out of reach.
+		if d.emptySince = d.Now(); d.View.Servers[d.Self].Standing != cluster.Unanswered && !d.calls.AwaitsEnds() {
 			return
 		}
 	}

@@ -10,10 +10,11 @@ import (
 	"stayline/internal/server/part/parttest"
 )
 
-// load is a server's calls and addresses. Calls leave as soon as they are offered.
-type load struct{ calls, moves int }
+// load is a server's calls and addresses. Calls leave as soon as they are offered, but for those that wait for an end.
+type load struct{ calls, waiting, moves int }
 
-func (l *load) HandOver(n int)     { l.calls = max(0, l.calls-n) }
+func (l *load) HandOver(n int)     { l.calls = max(l.waiting, l.calls-n) }
+func (l *load) AwaitsEnds() bool   { return l.calls > 0 && l.calls == l.waiting }
 func (l *load) Empty() bool        { return l.calls == 0 }
 func (*load) Lull(netip.Addr) bool { return true }
 
@@ -70,5 +71,16 @@ func TestADrainGivesAnUnfitServerTimeToEndItsRest(t *testing.T) {
 	}
 	if d.Loop.(*looptest.Loop).Advance(wakeTime); !d.Begin() {
 		t.Error("it goes on waiting")
+	}
+}
+
+func TestAddressesDoNotWaitForACallThatWaitsForItsEnd(t *testing.T) {
+	l := &load{calls: batch + 2, waiting: 1}
+	d := draining(2, l)
+	if d.Step(); l.moves > 0 {
+		t.Fatal("an address has moved ahead of a call that can leave")
+	}
+	if d.Step(); l.moves != 1 || d.Begin() {
+		t.Errorf("%d addresses have moved, or the drain is done with a call left", l.moves)
 	}
 }

@@ -11,8 +11,7 @@ import (
 	"stayline/internal/cluster/peer"
 )
 
-// A holder that still has a message gives no answer, and is asked again. It resets the message's connection only if the
-// questions keep coming.
+// A holder that still has a message gives no answer, and is asked again.
 const firstAskAgain, lastAskAgain = 20 * time.Millisecond, 640 * time.Millisecond
 
 // joinPatience is the wait between questions at which a transfer or a pickup stops waiting for their answer.
@@ -103,6 +102,17 @@ func (o *Owner) delivered(c *hosted) bool {
 		})
 	}
 	return false
+}
+
+// AwaitsEnds reports whether the server runs calls, and each has long waited for its messages to be delivered. That can last
+// until an end's connection is given up.
+func (o *Owner) AwaitsEnds() bool {
+	for _, c := range o.calls {
+		if c.delivery.askAfter < lastAskAgain || !slices.ContainsFunc(c.delivery.written, o.awaits) {
+			return false
+		}
+	}
+	return len(o.calls) > 0
 }
 
 // awaits leaves out an address that is gone, and one whose holder only another owner can reach.

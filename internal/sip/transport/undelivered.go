@@ -14,17 +14,17 @@ import (
 // SRTP cannot send for much longer without an owner (journal/bugs/old-request-reaches-an-end-late.md).
 const claimLimit = 4 * time.Second
 
-// Undelivered calls done with those of a lost owner's calls that have messages, queued or inherited, which a peer at the
-// address has not acknowledged. Such a message can be withdrawn only with its connection, so that is reset once it has
-// been asked about for claimLimit, in which the delay was the peer's or the address could not be drawn.
+// Undelivered calls done with those of the calls that have messages, queued or inherited, which a peer at the
+// address has not acknowledged. Such a message can be withdrawn only with its connection. If the questions are urgent, that is reset
+// once it has been asked about for claimLimit, in which the delay was the peer's or the address could not be drawn.
 // Undelivered waits for the last holder's marks. It never calls done for an address that
 // is not held, or is leaving. Several callers may get one map, which they must not change.
-func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(calls map[ident.CallID]bool)) {
+func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, urgent bool, done func(calls map[ident.CallID]bool)) {
 	s := t.site(ip)
 	if s == nil {
 		return
 	}
-	if s.claims.add(question{of, done}) {
+	if s.claims.add(question{of, urgent, done}) {
 		t.group.Go(s.answerClaims)
 	}
 }
@@ -36,13 +36,13 @@ func (s *site) answerClaims() {
 		return
 	}
 	for questions := s.claims.take(); len(questions) > 0; questions = s.claims.take() {
-		calls := map[ident.CallID]bool{}
+		calls, urgent := map[ident.CallID]bool{}, map[ident.CallID]bool{}
 		for _, q := range questions {
 			for _, call := range q.of {
-				calls[call] = false
+				calls[call], urgent[call] = false, urgent[call] || q.urgent
 			}
 		}
-		s.findUndelivered(calls)
+		s.findUndelivered(calls, urgent)
 		s.mu.Lock()
 		stays := !s.leaving && s.ctx.Err() == nil
 		s.mu.Unlock()
@@ -55,7 +55,7 @@ func (s *site) answerClaims() {
 }
 
 // findUndelivered sets each of the calls to true of which a connection holds a message.
-func (s *site) findUndelivered(calls map[ident.CallID]bool) {
+func (s *site) findUndelivered(calls, urgent map[ident.CallID]bool) {
 	s.mu.Lock()
 	streams := s.streams.all()
 	s.mu.Unlock()
@@ -65,7 +65,7 @@ func (s *site) findUndelivered(calls map[ident.CallID]bool) {
 				continue
 			}
 			stuck := s.stranded() || s.reaches() && c.isOpen() && !ask(c, (*connection.Machine).AwaitsBackup)
-			if calls[call] = true; stuck && s.claims.waited(call, time.Now()) >= claimLimit {
+			if calls[call] = true; stuck && urgent[call] && s.claims.waited(call, time.Now()) >= claimLimit {
 				s.t.cfg.Log.Info("resetting a connection that holds a lost owner's message", "remote", c.flow.Remote, "call", call)
 				c.end(connection.Abandoned)
 			}
@@ -89,8 +89,9 @@ type claims struct {
 }
 
 type question struct {
-	of   []ident.CallID
-	done func(calls map[ident.CallID]bool)
+	of     []ident.CallID
+	urgent bool
+	done   func(calls map[ident.CallID]bool)
 }
 
 // add reports whether the caller must begin to answer.

@@ -11,9 +11,11 @@ import (
 	"stayline/internal/sip/connection"
 )
 
-func (r *crashRig) askUndelivered() <-chan map[ident.CallID]bool {
+func (r *crashRig) askUndelivered() <-chan map[ident.CallID]bool { return r.askAbout(true) }
+
+func (r *crashRig) askAbout(urgent bool) <-chan map[ident.CallID]bool {
 	answer := make(chan map[ident.CallID]bool, 1)
-	r.Undelivered(nearEnd, []ident.CallID{"call"}, func(calls map[ident.CallID]bool) { answer <- calls })
+	r.Undelivered(nearEnd, []ident.CallID{"call"}, urgent, func(calls map[ident.CallID]bool) { answer <- calls })
 	return answer
 }
 
@@ -134,5 +136,20 @@ func TestAClaimResetsNoConnectionThatOnlyWaitsForItsAdoption(t *testing.T) {
 			time.Sleep(lull)
 		}
 		p.want("old")
+	})
+}
+
+func TestAHandoverWaitsForAPhoneThatIsOutOfReachAndKeepsItsConnection(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.path.lose(p.port, everything)
+		r.Send(p.notice("news"))
+		for began := time.Now(); time.Since(began) < claimLimit+time.Second; time.Sleep(lull) {
+			if !await(t, r.askAbout(false))["call"] {
+				t.Fatal("it counts as delivered")
+			}
+		}
+		r.path.lose(p.port, nil)
+		p.want("news")
+		eventually(t, "it counts as delivered", func() bool { return !await(t, r.askAbout(false))["call"] })
 	})
 }

@@ -71,7 +71,7 @@ With three real nodes, one full disk and one killed server, the carrier got the 
 | Excuse a reported backup as a fenced one is | Wrong. A report is taken back if the server returns before its fence, and the heir would then trust it. |
 | Tell the other backups | With two servers there is none, and an heir may reach only the excused one. |
 | Void a replica at any lapse of its lease | Not built. Stalls of 30 ms are common just when a holder dies. |
-| A replica is in doubt after a lapse of 3 s, and the holder excuses only after a longer one | Chosen. A backup cannot tell a cut from an outage of everybody, so a lone survivor of a long outage is distrusted too. |
+| A replica is in doubt after a lapse of 3 s, and the holder excuses only after a longer one | Chosen. A backup cannot tell a cut from an outage of everybody, so [it asks the grantors](bugs/phones-lone-backup-refused-after-outage.md). |
 
 The holder goes by how long the grantors have not heard the backup. A grantor that has just restarted does not say that, so a backup that held a lease by its last run and was cut from the others could be excused too soon. Harm would also need the store to take no write and the holder to be lost. No test covers that.
 

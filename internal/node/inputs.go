@@ -83,6 +83,9 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 	case lease.Fenced:
 		in.end()
 	case lease.Granted, lease.Resumed:
+		if verdict.Lasted > 0 {
+			in.marks.Resumed(verdict)
+		}
 		in.loop.Post(func() {
 			in.log.Info("lease " + verdict.Kind.String())
 			in.server.Granted()

@@ -54,6 +54,7 @@ type machine struct {
 	lapses    int
 	lengths   map[ident.NodeName][]time.Duration
 	unheard   time.Duration // The longest that a verdict gave.
+	vouched   time.Duration // The last lapse, if the grantors vouched for it.
 }
 
 func (m *machine) name() ident.NodeName { return ident.NodeName(fmt.Sprint("n", m.index)) }
@@ -165,6 +166,9 @@ func (m *machine) held(effects HolderEffects) {
 		}
 		if v.Kind == Suspended {
 			m.lapses++
+		}
+		if v.Kind == Resumed {
+			m.vouched = v.Lasted
 		}
 		m.unheard = max(m.unheard, v.Unheard)
 		if v.Kind == Lent && v.Standby.Server == m.holder.self {

@@ -75,6 +75,7 @@ type grant struct {
 	length         time.Duration // Of the last grant.
 	heardAt        clock.Boot    // When the last renewal came; a surrender is none.
 	heldAt         clock.Boot    // When the last came that said Holding.
+	reportedAt     clock.Boot    // vouching.go
 	askingSince    clock.Boot    // Since when every renewal has said Asking; else zero.
 	witnessed      time.Duration // The grantor's time as a witness, at heldAt or when it learnt of the server.
 
@@ -282,11 +283,12 @@ func (c *GrantorCore) awaitedUntil(g *grant, wait time.Duration) clock.Boot {
 func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addressed[Status] {
 	var unheard map[ident.Incarnation]time.Duration
 	for _, inc := range c.findings.Lapsed {
-		if heardAt := find(c.grants, inc).heardAt; heardAt != 0 {
+		g := find(c.grants, inc)
+		if g.report(now); g.heardAt != 0 {
 			if unheard == nil {
 				unheard = map[ident.Incarnation]time.Duration{}
 			}
-			unheard[inc] = now.Sub(heardAt)
+			unheard[inc] = now.Sub(g.heardAt)
 		}
 	}
 	c.serial++
@@ -295,7 +297,7 @@ func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addre
 		HolderRun: r.HolderRun, Echo: r.Sent,
 		Version:  c.view.Members.Version,
 		Fenced:   c.view.Fenced(r.Incarnation),
-		Findings: c.findings, Unheard: unheard,
+		Findings: c.findings, Unheard: unheard, Unreported: c.unreported(now, r),
 		LoansLeft: c.loansLeft(now), Standbys: c.standbysOf(now, r.Incarnation), Slack: c.slack,
 		Woke: c.view.Level >= level.Four && c.woke(now) && now.Sub(c.suspectedAt) > 2*Cautious,
 	}}

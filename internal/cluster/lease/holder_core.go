@@ -46,6 +46,8 @@ type HolderCore struct {
 	renewAt clock.Boot
 	retryAt clock.Boot // When to renew out of turn, unless a majority has granted a newer renewal by then.
 
+	lapsedUnder uint64 // The version of the member list at its last lapse.
+
 	askedAt clock.Boot // Zero if never.
 	hungAt  clock.Boot // Likewise.
 	stoodAt clock.Boot // When it last woke from a stall of its own.
@@ -208,7 +210,7 @@ func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
 		}
 	}
 	if c.holding() && now >= c.until {
-		c.state = Suspended
+		c.state, c.lapsedUnder = Suspended, c.view.Members.Version
 		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspended, Incarnation: c.self, At: c.until, Lasted: c.until.Sub(c.renewed)})
 	}
 }
@@ -247,12 +249,13 @@ func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
 	if c.state == Fenced || until <= max(c.until, now) {
 		return
 	}
+	lapsed := c.until
 	c.until, effects.Extend = until, until
 	switch c.state {
 	case 0:
 		c.become(Granted, effects)
 	case Suspended:
-		c.become(Resumed, effects)
+		c.resume(now, lapsed, effects)
 	default:
 	}
 }

@@ -96,6 +96,8 @@ type Status struct {
 	// Woke says that the grantor has just heard no server for a while, and suspected none before that. It then
 	// reports none for Cautious, whatever its lease.
 	Woke bool `cbor:"230,keyasint,omitzero" level:"4"`
+	// Unreported, for a holder that has no lease, is for how long the grantor has not reported it as unheard for LongLapse.
+	Unreported time.Duration `cbor:"341,keyasint,omitzero" level:"5"`
 }
 
 // Findings are what one grantor holds against incarnations at one moment. Each list is sorted.
@@ -173,6 +175,7 @@ type Verdict struct {
 	// With Lent, it is when the loan ends.
 	At clock.Boot
 	// Lasted, with Suspended, is how long before At a majority last renewed it; zero if that is not known.
+	// With Resumed, both are set only if nobody can have gone on without it: the lapse ended At, and Lasted so long.
 	Lasted time.Duration
 	// Standby goes with Lent and LoanOver, and Rev with StandbysKnown.
 	Standby cluster.Standby

@@ -19,12 +19,11 @@ import (
 //
 // While the store takes no writes nobody is fenced, and phones would wait for a lost backup even to call for help. So the one
 // that is excused may also be a backup, even the only one, that has had no lease for longLapse. That knows of its lapse, and
-// tells any heir.
+// tells any heir, unless the grantors vouch that they did not report it.
 //
 // Here are the holder's side of both, and the heir's.
 
-// longLapse outlasts an election, and a stall after which a server is likely to be lost.
-const longLapse = 3 * time.Second
+const longLapse = lease.LongLapse
 
 var errLapsed = errors.New("it has long had no lease")
 
@@ -86,6 +85,21 @@ func (r *replica) noteLease(leased bool) (lapsed bool) {
 		r.leasedAt = now
 	}
 	return lapsed
+}
+
+// Resumed takes the end of this server's lapse. If nobody can have gone on without it, that puts no replica in doubt.
+func (s *Service) Resumed(verdict lease.Verdict) {
+	s.shelf.mu.Lock()
+	defer s.shelf.mu.Unlock()
+	for _, replicas := range s.shelf.copies {
+		for _, r := range replicas {
+			r.mu.Lock()
+			if r.id.Backup == s.cfg.Self.Incarnation && r.leasedAt < verdict.At && verdict.At.Sub(r.leasedAt) < verdict.Lasted+longLapse {
+				r.leasedAt = verdict.At
+			}
+			r.mu.Unlock()
+		}
+	}
 }
 
 // noteLease is called often, from one goroutine, and reports whether the server has its lease.

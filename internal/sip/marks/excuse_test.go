@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
@@ -118,4 +119,29 @@ func TestTheOnlyBackupIsTrustedAgainAfterAnOutageOfAllLeases(t *testing.T) {
 	w.crash(1)
 	w.pass(2, 2)
 	w.wantInherited("kept")
+}
+
+func TestTheOnlyBackupOfAHolderThatIsLostInAnOutageIsTrustedIfTheGrantorsVouchForIt(t *testing.T) {
+	t.Parallel()
+	const lapse = longLapse + tidyEvery
+	for vouched, want := range map[time.Duration][]string{lapse: {"kept"}, tidyEvery / 2: nil} {
+		t.Run(fmt.Sprint(vouched), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 2, patience)
+			backup := w.awaitBackup(anyServer).id.Backup
+			w.wantConfirmed(w.put(1, "kept"))
+			w.lapsed.Store(true)
+			began := clock.BootNow()
+			w.crash(1)
+			time.Sleep(lapse + tidyEvery)
+			w.lapsed.Store(false)
+			now := clock.BootNow()
+			if vouched == lapse {
+				vouched = now.Sub(began)
+			}
+			w.services[backup].Resumed(lease.Verdict{Kind: lease.Resumed, At: now, Lasted: vouched})
+			w.pass(2, 2)
+			w.wantInherited(want...)
+		})
+	}
 }

@@ -341,4 +341,4 @@ Models that had written none of the changes read these.
 | `TestListOfAnOfferedCallReopensNothing` | Its lag begins later. | Weak before and after: it passes without the check that it names. |
 | `TestAFileThatWorkingMembersRefuseIsGivenUp` | It now wants the sound merged. | Stricter. |
 | The history's checker | It excuses no drain for an old epoch. | Stricter. |
-| `test/repro/store/sound-soak` | With its new fault `slow`, a refused recording is excused until a slow time that overlaps its retry has ended. | It was added after a failure, and was too wide: it also excused later calls. It now lengthens only the excuse of those that began on full disks. That form has not been run with `slow`. |
+| `test/repro/store/sound-soak` | With its new fault `slow`, a refused recording is excused until a slow time that overlaps its retry has ended. | It was added after a failure, and was too wide: it also excused later calls. It is gone, and [the system is mended](bugs/sounds-refused-recording-begins-late.md). |

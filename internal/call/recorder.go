@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ type recorder struct {
 
 	// parting says that the last step has ended a conversation. That went on until the step was saved.
 	parting bool
+	triedAt time.Time // When this owner last offered the draft.
 }
 
 func (r *recorder) settle(s *step, now talkers, index int) {
@@ -100,6 +102,7 @@ func (r *recorder) store(s *step, begins, changed bool) {
 	}
 	if begins = begins || txn.Expired(&r.RetryAt, s.Now); begins {
 		tenant, _ := s.Directory.Tenant(r.Tenant)
+		r.triedAt = s.Now
 		s.out.Notes = append(s.out.Notes, r.Draft.Begin(tenant.RecordingQuota(), s.View.Level))
 	}
 	if begins || changed {
@@ -175,7 +178,7 @@ func (r *recorder) take(s *step, event Event) {
 	switch e := event.(type) {
 	case NoteRefused:
 		if r.Draft != nil && r.Draft.RefusedBy(e.Key) && r.RetryAt.IsZero() && !s.Ended {
-			r.RetryAt = s.Now.Add(draftAgain)
+			r.RetryAt = txn.Latest(cmp.Or(r.triedAt, s.Now).Add(draftAgain), s.Now.Add(txn.T1)) // The refusal may have been long on its way.
 			if s.View.Level >= level.Four && !slices.Contains(s.Record.Unrecorded, r.Tenant) {
 				s.Record.Unrecorded = append(s.Record.Unrecorded, r.Tenant)
 			}
@@ -196,6 +199,9 @@ func (r *recorder) track(l *leg.Leg) media.Track {
 	track := media.Track{
 		File: r.Draft.ID.String(), From: r.Draft.At, Channel: uint8(slices.Index(r.Sides[:], l.ID)),
 		Paused: reason != recording.None && reason != recording.Codec || !r.RetryAt.IsZero(),
+	}
+	if (reason == recording.None || reason == recording.Codec) && !r.RetryAt.IsZero() {
+		track.Retry = media.InstantOf(r.RetryAt)
 	}
 	l.NumberCodecs(&track)
 	return track

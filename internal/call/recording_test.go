@@ -14,6 +14,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/order"
 	"stayline/internal/ledger/notes"
+	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/recording"
 	"stayline/internal/sounds"
@@ -183,6 +184,8 @@ func TestARecordingThatIsRefusedBeginsOnceThereIsRoom(t *testing.T) {
 		w.books.notes[sounds.FullKey] = []byte{1}
 		w.connect(w.phone("101"), "100", w.phone("100"))
 		expect(w, "the tracks", w.tracksRunning(), 0)
+		retries := func(a media.Spec) bool { return a.Track.Retry != 0 }
+		expect(w, "an anchor that knows of the next try", slices.ContainsFunc(w.calls()[0].machine.Anchors(), retries), true)
 		delete(w.books.notes, sounds.FullKey)
 		w.wait(11 * time.Second)
 		expect(w, "the recording", fmt.Sprint(w.tracksRunning(), w.recordings()), "1acme[101 100]")

@@ -24,6 +24,9 @@ type Track struct {
 	// PCMU and PCMA do so for G.711 under a dynamic one.
 	PCMU [Channels]uint8 `cbor:"6,keyasint,omitzero" level:"3"`
 	PCMA [Channels]uint8 `cbor:"7,keyasint,omitzero" level:"3"`
+	// Retry, with Paused, is when a recording that the store has refused is next offered. The anchor keeps the sound from then on,
+	// and stores it if its next Track is the same but runs. So a slow write does not put the recording off.
+	Retry Instant `cbor:"8,keyasint,omitempty" level:"5"`
 }
 
 // Add takes each codec that a channel may have, with its rtpmap's value.
@@ -63,6 +66,9 @@ const (
 
 // Runs reports whether the anchor is to record.
 func (t *Track) Runs() bool { return t.File != "" && !t.Paused }
+
+// Listens reports whether it runs, or may turn out to have.
+func (t *Track) Listens() bool { return t.Runs() || t.Retry != 0 }
 
 // PartName returns the File of the chunks in one part of a recording.
 func PartName(file string, part int64) string {

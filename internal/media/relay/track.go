@@ -12,12 +12,12 @@ import (
 // followTrack has an installed anchor record its conversation, or stop. No packet is copied once that has returned.
 func (r *Relay) followTrack(a *anchor) {
 	track := a.spec.Track
-	if a.conversation == nil && !track.Runs() || a.conversation.Records(track) {
+	if a.conversation == nil && !track.Listens() || a.conversation.Records(track) {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.stopTrack(); track.Runs() {
+	if a.stopTrack(); track.Listens() {
 		a.conversation = r.recorder.Converse(&a.spec, r.config.Incarnation)
 		if ssrc, sequence, heard := a.quality.Newest(); heard {
 			a.conversation.Follows(true, ssrc, sequence)

@@ -38,6 +38,7 @@ type Conversation struct {
 	prompts  prompts
 	warning  sync.Once
 	storing  sync.WaitGroup
+	trial    trial
 
 	mu      sync.Mutex
 	chunk   media.Chunk // What names its chunks.
@@ -57,6 +58,7 @@ func (r *Recorder) Converse(spec *media.Spec, holder ident.Incarnation) *Convers
 		recorder: r, track: spec.Track, zero: zeroOf(spec.Track.From), stop: make(chan struct{}),
 		chunk: media.Chunk{File: spec.Track.File, Call: spec.Call, Epoch: spec.Epoch, Holder: holder},
 	}
+	c.trial.begin(&c.track)
 	for i := range c.channels {
 		c.channels[i].marksHoles = true
 	}
@@ -65,8 +67,10 @@ func (r *Recorder) Converse(spec *media.Spec, holder ident.Incarnation) *Convers
 	return c
 }
 
-// Records reports whether the Conversation, which may be nil, is the one for a Track.
-func (c *Conversation) Records(track media.Track) bool { return c != nil && c.track == track }
+// Records reports whether the Conversation, which may be nil, is the one for a Track. One that runs ends its trial.
+func (c *Conversation) Records(track media.Track) bool {
+	return c != nil && c.trial.follow(c.track, track)
+}
 
 // Stop ends a Conversation, which may be nil. What it has is still stored.
 func (c *Conversation) Stop() {
@@ -152,7 +156,9 @@ func (c *Conversation) run() {
 	for i := range c.channels {
 		c.channels[i].cutOff()
 	}
-	c.storeLosses()
+	if c.storeLosses(); !c.endTrial() {
+		return
+	}
 	end := media.Channels * max(int64(time.Since(c.zero)/sampleTime), c.channels[0].covered, c.channels[1].covered, c.prompts.lasts.until)
 	mark := c.chunk
 	mark.File, mark.Offset = media.PartName(mark.File, end/media.PartBytes), end%media.PartBytes
@@ -227,6 +233,9 @@ func (c *Conversation) storeLosses() {
 }
 
 func (c *Conversation) store(chunks iter.Seq[media.Chunk]) {
+	if c.holdBack(chunks) {
+		return
+	}
 	for part := range chunks {
 		c.storing.Add(1)
 		c.recorder.store(part, func(err error) {

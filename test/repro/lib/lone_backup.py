@@ -2,10 +2,10 @@
 import signal
 import time
 
-from lib import clients_kit as kit
-from lib import phones_kit as p
-from lib import sipkit as k
-from lib import store_kit as store
+from . import clients_kit as kit
+from . import phones_kit as p
+from . import sipkit as k
+from . import store_kit as store
 
 
 def play(*, away_s: float, restarts: bool) -> None:

@@ -9,7 +9,7 @@
 | Before | 87 | 6 |
 | Waiting requests refused, and 100 Trying for a re-INVITE that is being saved | 91 | 11 |
 | That re-INVITE's step undone and refused too | 0 | 15 |
-| Sessions refreshed ahead of the save | 0 | 0 |
+| Sessions refreshed ahead of the save, with 588 calls on two cores | 1 | 0 |
 
 **Cause.** A hold is confirmed only once it is saved, and a call takes no message meanwhile. An end whose request has no final response for 32 s hangs up.
 

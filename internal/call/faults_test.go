@@ -74,6 +74,7 @@ func (w *world) crash(outage time.Duration) {
 	w.note("CRASH")
 	lastAlive := w.now
 	clear(w.hosted)
+	clear(w.turns)
 	w.down, w.crashed = true, w.now
 	w.after(outage, func() {
 		w.down = false

@@ -9,6 +9,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/sip/session"
 )
 
 const weRefresh = "Supported: timer\r\nSession-Expires: 90;refresher=uas\r\n"
@@ -67,7 +68,9 @@ func (c crowded) Step(env *call.Env, event call.Event) call.Effects {
 
 type slowTurns struct{ call.Trunks }
 
-func (slowTurns) Pace(_ string, now time.Time) time.Time { return now.Add(5 * time.Minute) }
+func (slowTurns) Pace(_ session.Ticket, _ session.Urgency, now time.Time) time.Time {
+	return now.Add(5 * time.Minute)
+}
 
 func TestARefreshDoesNotWaitForItsCarriersTurn(t *testing.T) {
 	for refusals := range 3 {

@@ -32,6 +32,7 @@ type step struct {
 func (c *call) newStep(env *Env) *step {
 	s := &step{call: c, env: env, Turn: leg.Turn{
 		Now: env.Now, Backlog: env.Backlog, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
+		OfCall: c.Record.ID,
 	}}
 	s.Call = bridge{s}
 	s.hideNamesakes()

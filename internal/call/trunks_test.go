@@ -112,7 +112,7 @@ func TestAChallengedReinviteOfATakeoverWaitsForAnotherTurn(t *testing.T) {
 		w.takeOver()
 		w.talks(a, b)
 		expect(w, "the re-INVITEs", len(times), 2)
-		expect(w, "the time between them", times[1].Sub(times[0]), 2*latency+w.Pace("", w.now).Sub(w.now))
+		expect(w, "the time between them", times[1].Sub(times[0]), 2*latency+w.nextTurn(w.now).Sub(w.now))
 	})
 }
 

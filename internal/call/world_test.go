@@ -27,6 +27,8 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/session"
+	"stayline/internal/sip/trunk"
 )
 
 const (
@@ -77,7 +79,11 @@ type world struct {
 	// turnEvery, if set, is the time between the turns of all carriers.
 	turnEvery   time.Duration
 	lastTurn    time.Time
-	trunksPulse bool // Every silent call of a trunk has a place for frequent probes.
+	turns       map[session.Ticket]time.Time
+	urgency     session.Urgency // With which one was last asked for.
+	respondedAt time.Time
+	carriers    *trunk.Manager // It has their challenges.
+	trunksPulse bool           // Every silent call of a trunk has a place for frequent probes.
 	// pulseCrowd, if set, is how many dialogs share each place for pulses.
 	pulseCrowd float64
 	// stays has until when each address has been asked to stay.
@@ -157,8 +163,8 @@ func newWorld(t testing.TB, f fault, at int) *world {
 		t: t, now: time.Date(2026, 1, 1, 9, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, uint64(at))), fault: f, faultAt: at,
 		hosted: map[ident.CallID]*hosted{}, stored: map[ident.CallID]stored{}, gone: map[ident.CallID]bool{}, home: address(1), port: 20000,
 		prompts: map[netip.AddrPort][]media.Prompt{}, books: newBooks(),
-		stays: map[netip.Addr]time.Time{},
-		view:  &cluster.View{Level: level.Highest, Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
+		stays: map[netip.Addr]time.Time{}, turns: map[session.Ticket]time.Time{}, carriers: trunk.New(trunk.Config{}),
+		view: &cluster.View{Level: level.Highest, Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
 	}
 	for i := 1; i <= 3; i++ {
 		name, inc := ident.NodeName(fmt.Sprint("s", i)), ident.Incarnation(i)
@@ -250,7 +256,20 @@ func (w *world) AllFlows(trunk string) (flows []sip.Flow) {
 	return flows
 }
 
-func (w *world) Pace(_ string, now time.Time) time.Time {
+// Pace gives each end the next turn that is left, and keeps to that.
+func (w *world) Pace(ticket session.Ticket, urgency session.Urgency, now time.Time) time.Time {
+	turn, waits := w.turns[ticket]
+	if !waits {
+		turn = w.nextTurn(now)
+	}
+	if w.turns[ticket], w.urgency = turn, urgency; turn.After(now) {
+		return turn
+	}
+	delete(w.turns, ticket)
+	return now
+}
+
+func (w *world) nextTurn(now time.Time) time.Time {
 	if w.turnEvery == 0 {
 		return now.Add(5 * time.Millisecond)
 	}
@@ -260,6 +279,18 @@ func (w *world) Pace(_ string, now time.Time) time.Time {
 	return w.lastTurn
 }
 
+func (w *world) Responded(_ string, _, at time.Time) { w.respondedAt = at }
+
+func (w *world) Challenged(trunk string, challenges auth.Challenges, now time.Time) {
+	w.carriers.Challenged(trunk, challenges, now)
+}
+
+func (w *world) Challenges(trunk string, now time.Time) auth.Challenges {
+	return w.carriers.Challenges(trunk, now)
+}
+
+func (w *world) KeepApart(trunk string) { w.carriers.KeepApart(trunk) }
+
 func (w *world) PulseCrowd(trunk, _ string, _ time.Time) float64 {
 	if trunk == "" || w.trunksPulse {
 		return max(1, w.pulseCrowd)
@@ -267,7 +298,7 @@ func (w *world) PulseCrowd(trunk, _ string, _ time.Time) float64 {
 	return 0
 }
 
-func (w *world) Queued(_ string, now time.Time) bool { return w.lastTurn.After(now) }
+func (w *world) Queued(string) bool { return w.lastTurn.After(w.now) }
 
 func (w *world) env() *call.Env {
 	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: path.Home{IPv4: w.home, IPv6: w.home6()}, TLSPort: 5061, Trunks: w}

@@ -215,7 +215,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 	in.wireLamps(session, guard)
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: root, Self: in.self.Incarnation, SIP: cfg.SIP, Guard: guard, Send: in.transport.Send, Resolver: dns,
-		Bookings:  func() map[string][]trunk.Booking { return in.server.Bookings() },
+		Wake:      func(id ident.CallID) bool { return in.server.Wake(id) },
 		SendTurns: func(to ident.Incarnation, turns trunk.Turns) { in.link.Send(to, peer.Message{Turns: &turns}) },
 		Rand:      newRand(), Log: in.log,
 	})

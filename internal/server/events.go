@@ -15,7 +15,6 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/server/part"
 	"stayline/internal/sip"
-	"stayline/internal/sip/trunk"
 	"stayline/internal/sip/txn"
 )
 
@@ -135,8 +134,8 @@ func (s *Server) Order(id ident.CallID, given order.Order, done func(refusal ord
 	}
 }
 
-// Bookings is the owner's.
-func (s *Server) Bookings() map[string][]trunk.Booking { return s.owner.Bookings() }
+// Wake is the owner's.
+func (s *Server) Wake(id ident.CallID) bool { return s.owner.Wake(id) }
 
 // HangingUp is the owner's.
 func (s *Server) HangingUp(id ident.CallID) (runs, unsaved bool) { return s.owner.HangingUp(id) }

@@ -107,7 +107,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	})
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: store, Self: self.Incarnation, SIP: config.SIP{Port: sipPort}, Guard: guard, Send: in.send,
-		Bookings:  func() map[string][]trunk.Booking { return in.server.Bookings() },
+		Wake:      func(id ident.CallID) bool { return in.server.Wake(id) },
 		SendTurns: func(to ident.Incarnation, turns trunk.Turns) { in.sendPeer(to, peer.Message{Turns: &turns}) },
 		Rand:      w.newRand(), Log: log,
 	})

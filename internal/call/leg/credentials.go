@@ -11,14 +11,23 @@ import (
 type credentials struct {
 	Fields     txn.Fields      `cbor:"1,keyasint,omitempty"`
 	Challenges auth.Challenges `cbor:"3,keyasint,omitzero"`
+	// borrowed says that they answer another dialog's.
+	borrowed bool
 }
 
-// answer reports whether the response is a challenge that it could answer.
+// answer reports whether the response is a challenge that it could answer, or forbids what it has borrowed.
 func (c *credentials) answer(s Side, res *sipgo.Response, uri string, body []byte) bool {
+	if c.borrowed && res.StatusCode == sipgo.StatusForbidden {
+		s.Trunks.KeepApart(s.Trunk)
+		*c = credentials{}
+		return true
+	}
 	if s.TrunkOf(s.Leg).Username == "" || !c.Challenges.Take(res, true) {
 		return false
 	}
+	c.borrowed = false
 	c.sign(s, auth.Request{Method: res.CSeq().MethodName, URI: uri, Body: body})
+	s.Trunks.Challenged(s.Trunk, c.Challenges, s.Now)
 	return true
 }
 
@@ -37,9 +46,12 @@ func (s Inbox) Reauthenticate(e Received) {
 	}
 }
 
-// anticipate answers the leg's last challenge before it is made again (RFC 3261 §22.3).
+// anticipate answers the leg's last challenge, or else its carrier's, before it is made again (RFC 3261 §22.3).
 func (c *credentials) anticipate(s Side, request auth.Request) {
-	c.Challenges = s.challenges.Carried()
+	if c.Challenges = s.challenges.Carried(); len(c.Challenges.Open) == 0 {
+		c.Challenges = s.Trunks.Challenges(s.Trunk, s.Now)
+		c.borrowed = len(c.Challenges.Open) > 0
+	}
 	c.sign(s, request)
 }
 
@@ -49,5 +61,7 @@ func (c *credentials) sign(s Side, request auth.Request) {
 	for _, h := range c.Challenges.Answer(request, trunk.Username, trunk.Password) {
 		c.Fields = c.Fields.With(h.Name(), h.Value())
 	}
-	s.challenges = c.Challenges.Carried()
+	if !c.borrowed {
+		s.challenges = c.Challenges.Carried()
+	}
 }

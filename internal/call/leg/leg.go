@@ -94,7 +94,6 @@ type Leg struct {
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.
 	update      crossedUpdate   // The end's, while it waits.
-	urgency     Urgency         // Of its last turn at its carrier.
 	challenges  auth.Challenges // The last that its carrier made.
 }
 

@@ -55,10 +55,11 @@ type Outgoing struct {
 	Fresh *dialog.Dialog `cbor:"17,keyasint,omitempty"`
 	// withAck says that an earlier INVITE's ACK was sent along with it.
 	withAck bool
-	// paced says that it has waited for its carrier's turn, as its answer to a challenge then does too.
-	paced bool
 	// ahead says that it is a Sustainer's, and renewed that one has restarted the session timer at its 2xx.
 	ahead, renewed bool
+	// turn is the carrier's that it has taken, if any. Its answer to a challenge is then inLine for another.
+	turn   time.Time
+	inLine bool
 	// firstAt is when this owner first sent it under its present CSeq.
 	firstAt time.Time
 
@@ -168,7 +169,7 @@ func (o *Outgoing) open(s Side) {
 	s.Out = o
 	s.Queue.withdraw()
 	o.Seq, o.Version = s.Next(), s.Session.Number(&o.Offer, s.Rand)
-	if o.paced { // A challenge would cost it another turn.
+	if !o.turn.IsZero() { // A challenge would cost it another turn.
 		o.Credentials.anticipate(s, auth.Request{Method: sipgo.INVITE, URI: o.dialog(s.Leg).URI(), Body: o.content(s.Leg, "").Body})
 	}
 	o.start(s)
@@ -179,21 +180,10 @@ func (o *Outgoing) start(s Side) {
 	o.send(s)
 }
 
-// startInTurn leaves the first copy to the timer if the carrier's turn is yet to come. A session refresh does not wait.
-func (o *Outgoing) startInTurn(s Side) {
-	turn := s.Now
-	if o.paced {
-		turn = txn.Earliest(s.takeTurn(), s.Timer.Due)
-	}
-	if !turn.After(s.Now) {
-		o.start(s)
+func (o *Outgoing) send(s Side) {
+	if o.inLine {
 		return
 	}
-	o.Client, o.firstAt = s.wire().begin(sipgo.INVITE, o.Seq), time.Time{}
-	o.Next, o.Interval, o.Expires = turn, o.Interval/2, turn.Add(txn.Timeout)
-}
-
-func (o *Outgoing) send(s Side) {
 	if o.firstAt = cmp.Or(o.firstAt, s.Now); !o.forgotten(s) {
 		s.wire().sendCopy(o.dialog(s.Leg), o.request(s))
 	}
@@ -275,7 +265,7 @@ func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
 }
 
 func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
-	switch {
+	switch o.noteResponse(s); {
 	case res.IsProvisional() && o.Phase == CancelMissed:
 		// The end would only repeat its refusal of the CANCEL, so its early dialog gets BYE (RFC 3261 §15).
 		if res.To().Params.GetOr("tag", "") != "" {
@@ -434,6 +424,10 @@ func (o *Outgoing) clearUnanswered(s Side) {
 
 func (o *Outgoing) tick(s Side) {
 	if o == nil || s.putsOff(o.Expires) {
+		return
+	}
+	if o.inLine {
+		o.askTurn(s)
 		return
 	}
 	action := o.Tick(s.Now)

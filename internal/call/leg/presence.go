@@ -81,7 +81,7 @@ func (s Presence) pulseCrowd(sparing bool) float64 {
 }
 
 // turnsQueued reports whether re-INVITEs wait for the end's carrier. A probe that joined them would hold up ends without audio.
-func (s Presence) turnsQueued() bool { return s.Trunk != "" && s.Trunks.Queued(s.Trunk, s.Now) }
+func (s Presence) turnsQueued() bool { return s.Trunk != "" && s.Trunks.Queued(s.Trunk) }
 
 // Spare is for a phone that is local to its heir, and so is to get no re-INVITE from the takeover.
 func (s Presence) Spare() {
@@ -175,10 +175,10 @@ func (s Presence) Inquire() (settled bool) {
 
 // reinviteOnce asks an end that is being cleared. Our BYE waits for no copy, and for no turn of its carrier's.
 func (s Presence) reinviteOnce() {
-	if s.In != nil || s.Out != nil || s.Trunk != "" && (s.Trunks.Queued(s.Trunk, s.Now) || s.Trunks.Pace(s.Trunk, s.Now).After(s.Now)) {
+	if s.In != nil || s.Out != nil || s.turnsQueued() || s.Trunk != "" && s.takeTurn().After(s.Now) {
 		return
 	}
-	(&Outgoing{Offer: s.offers().reoffer(), paced: true}).open(s.Side)
+	(&Outgoing{Offer: s.offers().reoffer(), turn: s.Now}).open(s.Side)
 	s.Replacement.dropReinvite(s.Side)
 }
 

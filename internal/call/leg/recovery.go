@@ -189,7 +189,7 @@ func (s Recovery) Repair(reinvite bool) {
 			due.Refusals = 0
 		}
 		s.repaired = [2]addressEpoch{s.heldAt(s.Path.Flow.Local.Addr()), s.heldAt(audio.Anchor.Addr())}
-		if !due.Wanted || s.Out == nil && (!due.Waiting() || !audio.Anchor.IsValid() && (due.NeedsTurn || s.Trunk == "")) {
+		if !due.Wanted || s.Out == nil && (!due.Waiting() || !audio.Anchor.IsValid() && !due.InLine()) {
 			s.offers().want(wait)
 		}
 	}

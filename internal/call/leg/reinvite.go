@@ -60,14 +60,9 @@ func (s offers) want(wait time.Duration) {
 func (s offers) wantAfterGlare() { s.want(s.Reinvite.GlareWait(s.Ours, s.urgent(), s.Rand)) }
 
 func (s offers) tick() {
-	if s.urgency == Patient && s.outdated() { // Another fault has come while it waited.
-		s.urgency = Silent
+	if s.Reinvite.Tick(s.Now, s.takeTurn) {
+		s.Route().keepLeaving(s.Reinvite.Turn)
 	}
-	s.Reinvite.Tick(s.Now, func() time.Time {
-		turn := s.takeTurn()
-		s.Route().keepLeaving(turn)
-		return turn
-	})
 }
 
 // settle sends a re-INVITE if the end needs one and the dialog is free for it.
@@ -75,7 +70,7 @@ func (s offers) settle() {
 	if s.State == Up && len(s.TrunkOf(s.Leg).Codecs) > 0 {
 		s.refuseUnlisted()
 	}
-	if due := &s.Reinvite; s.State == Up && due.Waiting() && due.NotBefore.Equal(due.Turn) && s.mustChange() {
+	if due := &s.Reinvite; s.State == Up && due.InLine() && s.mustChange() {
 		due.Hurry() // A transfer, or the other end's offer, would not outlast the wait for a carrier's turn.
 	}
 	if s.State != Up || s.Out != nil || s.Ack.Waiting() || !s.Audio.Anchor.IsValid() || s.Reinvite.Waiting() {
@@ -95,7 +90,7 @@ func (s offers) settle() {
 		return // Only an end without audio is worth withdrawing a request for.
 	}
 	out := &Outgoing{withAck: s.Ack.Repeat, BeforeAck: in != nil && in.Kind != Reinvite && s.Reinvite.Refusals < maxEarlyRefusals}
-	out.paced, s.Reinvite.Turn = !s.Reinvite.Turn.IsZero(), time.Time{}
+	out.turn, s.Reinvite.Turn = s.Reinvite.Turn, time.Time{}
 	s.Ack.repeat(s.Side)
 	out.Offer, out.Fields = s.reoffer(), s.Display.fields(s.Leg)
 	s.Audio.offerOnward(s.Side, &out.Offer)

@@ -9,12 +9,15 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/wiretime"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/session"
 	"stayline/internal/sip/txn"
 )
 
@@ -82,10 +85,18 @@ type Trunks interface {
 	Flows(trunk string) []sip.Flow
 	// AllFlows also has those that seem to be down, last.
 	AllFlows(trunk string) []sip.Flow
-	// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is.
-	Pace(trunk string, now time.Time) time.Time
-	// Queued reports whether a turn that has been taken is still to come.
-	Queued(trunk string, now time.Time) bool
+	// Pace takes a turn for an end's re-INVITE, and returns now. If there is none, it returns about when there will be, and the
+	// call gets a step as soon as there is.
+	Pace(ticket session.Ticket, urgency session.Urgency, now time.Time) time.Time
+	// Responded says when the first response came to the re-INVITE of a turn.
+	Responded(trunk string, turn, at time.Time)
+	// Queued reports whether re-INVITEs wait for their turns.
+	Queued(trunk string) bool
+	// Challenged takes the challenges that a request has answered, and Challenges returns the last for another dialog's, unless
+	// KeepApart has said that the carrier forbids that.
+	Challenged(trunk string, challenges auth.Challenges, now time.Time)
+	Challenges(trunk string, now time.Time) auth.Challenges
+	KeepApart(trunk string)
 	// PulseCrowd returns how many silent dialogs take turns at each of the trunk's few places for frequent probes, or 0 if it
 	// has none. A dialog counts for as long as it asks.
 	PulseCrowd(trunk, dialog string, now time.Time) float64
@@ -156,6 +167,7 @@ type Turn struct {
 	Home      path.Home
 	Trunks    Trunks
 	Call      Call
+	OfCall    ident.CallID
 	// Backlog is at most how long the events behind the step's have waited.
 	Backlog time.Duration
 	// FaultAt is the start of the outage of which the step's event tells, if it does.

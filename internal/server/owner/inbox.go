@@ -6,6 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part"
@@ -19,6 +20,15 @@ func (o *Owner) Deliver(message peer.ToOwner) bool {
 	c := o.calls[message.Call]
 	if c != nil {
 		o.deliver(c, message)
+	}
+	return c != nil
+}
+
+// Wake has a call take a step, and reports whether this server runs it.
+func (o *Owner) Wake(id ident.CallID) bool {
+	c := o.calls[id]
+	if c != nil {
+		o.feed(c, call.Tick{})
 	}
 	return c != nil
 }

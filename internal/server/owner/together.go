@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/session"
 )
 
 // stepLater puts a call's next step off until the loop has passed on the rest of its messages.
@@ -95,20 +97,44 @@ func (p *sharedPorts) Uint64() uint64 {
 	return p.random.Uint64()
 }
 
-func (p *sharedPorts) Pace(trunk string, now time.Time) time.Time {
+func (p *sharedPorts) Pace(ticket session.Ticket, urgency session.Urgency, now time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.Trunks.Pace(trunk, now)
+	return p.Trunks.Pace(ticket, urgency, now)
+}
+
+func (p *sharedPorts) Responded(trunk string, turn, at time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Trunks.Responded(trunk, turn, at)
+}
+
+func (p *sharedPorts) Queued(trunk string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.Trunks.Queued(trunk)
+}
+
+func (p *sharedPorts) Challenged(trunk string, challenges auth.Challenges, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Trunks.Challenged(trunk, challenges, now)
+}
+
+func (p *sharedPorts) Challenges(trunk string, now time.Time) auth.Challenges {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.Trunks.Challenges(trunk, now)
+}
+
+func (p *sharedPorts) KeepApart(trunk string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Trunks.KeepApart(trunk)
 }
 
 func (p *sharedPorts) PulseCrowd(trunk, dialog string, now time.Time) float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.Trunks.PulseCrowd(trunk, dialog, now)
-}
-
-func (p *sharedPorts) Queued(trunk string, now time.Time) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.Trunks.Queued(trunk, now)
 }

@@ -80,6 +80,15 @@ func (c *Challenges) Take(response *sipgo.Response, insist bool) bool {
 // Carried returns a copy for another request, which has drawn none yet.
 func (c *Challenges) Carried() Challenges { return Challenges{Open: slices.Clone(c.Open)} }
 
+// Lend is Carried for a request in another dialog, whose use of each nonce it counts.
+func (c *Challenges) Lend() Challenges {
+	lent := c.Carried()
+	for i := range c.Open {
+		c.Open[i].Count++
+	}
+	return lent
+}
+
 // Request is what a digest signs.
 type Request struct {
 	Method sipgo.RequestMethod

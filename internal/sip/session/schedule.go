@@ -17,11 +17,11 @@ type Schedule struct {
 	// Wanted says that it must get one even if nothing changes. None is sent before NotBefore.
 	Wanted    bool      `cbor:"1,keyasint,omitempty"`
 	NotBefore time.Time `cbor:"2,keyasint,omitzero"`
-	// NeedsTurn says that at NotBefore it has still to take its turn among its carrier's re-INVITEs.
+	// NeedsTurn says that from NotBefore on it has still to take its turn among its carrier's re-INVITEs.
 	NeedsTurn bool `cbor:"3,keyasint,omitempty"`
 	// Refusals counts those in a row.
 	Refusals int `cbor:"4,keyasint,omitempty"`
-	// Turn is the carrier's turn that the next one has taken.
+	// Turn is the carrier's turn that the next one has taken, or about when that will come.
 	Turn time.Time `cbor:"5,keyasint,omitzero"`
 }
 
@@ -36,13 +36,23 @@ func (s *Schedule) Hurry() {
 // Waiting reports whether no re-INVITE may be sent yet.
 func (s *Schedule) Waiting() bool { return !s.NotBefore.IsZero() }
 
-// Tick ends a wait that is over. turn takes the carrier's next turn, and returns when that is.
-func (s *Schedule) Tick(now time.Time, turn func() time.Time) {
-	if txn.Expired(&s.NotBefore, now) && s.NeedsTurn {
-		s.Turn = turn()
-		s.NeedsTurn, s.NotBefore = false, s.Turn
-		txn.Expired(&s.NotBefore, now)
+// InLine reports whether the wait is for a carrier's turn.
+func (s *Schedule) InLine() bool { return s.Waiting() && s.NotBefore.Equal(s.Turn) }
+
+// Tick ends a wait that is over. turn takes one of the carrier's turns and returns now, or else about when there will be one.
+// Tick reports whether it has put the re-INVITE off until then.
+func (s *Schedule) Tick(now time.Time, turn func() time.Time) (putOff bool) {
+	inLine, over := s.InLine(), txn.Expired(&s.NotBefore, now)
+	if !s.NeedsTurn || !inLine && !over {
+		return false
 	}
+	at := turn()
+	if !at.After(now) {
+		s.NeedsTurn, s.NotBefore, s.Turn = false, time.Time{}, now
+	} else if over {
+		s.NotBefore, s.Turn = at, at
+	}
+	return over && s.NeedsTurn
 }
 
 // GlareWait is the wait after a 491 (RFC 3261 §14.1), which is longer for the side that made the Call-ID. It is short

@@ -82,7 +82,7 @@ func TestScheduleTakesTheCarriersTurnOnlyAfterItsOwnWait(t *testing.T) {
 	s, turns := Schedule{Wanted: true, NotBefore: now.Add(time.Second), NeedsTurn: true}, 0
 	turn := func() time.Time { turns++; return now.Add(3 * time.Second) }
 	for seconds, waiting := range []bool{true, true, true, false} {
-		if s.Tick(now.Add(time.Duration(seconds)*time.Second), turn); s.Waiting() != waiting || turns != min(seconds, 1) {
+		if s.Tick(now.Add(time.Duration(seconds)*time.Second), turn); s.Waiting() != waiting || turns != seconds || s.NeedsTurn != waiting {
 			t.Errorf("at %d s: %+v after %d turns", seconds, s, turns)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
@@ -37,8 +36,8 @@ type Config struct {
 	Guard    *auth.Guard // It is told the carriers' addresses.
 	Send     func(sip.Packet)
 	Resolver Resolver // Asked only about names, not IP addresses.
-	// Bookings lists, by trunk and the next first, the re-INVITEs that wait for a turn.
-	Bookings  func() map[string][]Booking
+	// Wake has a call whose turn has come take a step, and reports whether this server still runs it.
+	Wake      func(ident.CallID) bool
 	SendTurns func(to ident.Incarnation, message Turns)
 	Rand      *rand.Rand
 	Log       *slog.Logger
@@ -46,23 +45,25 @@ type Config struct {
 
 // Manager is one incarnation's part in running the trunks. Its methods are called on its loop.
 type Manager struct {
-	cfg       Config
-	view      *cluster.View
-	dir       directory.Directory // Nil until the first Update.
-	held      map[netip.Addr]cluster.Address
-	lines     map[string]*line
-	waiting   map[string]*exchange   // By branch.
-	turns     map[string][]time.Time // Each trunk's turns from this server's share, in order, since a second ago.
-	borrowing borrowing
-	pulsed    map[string]*pulsed
-	paused    bool
+	cfg        Config
+	view       *cluster.View
+	dir        directory.Directory // Nil until the first Update.
+	held       map[netip.Addr]cluster.Address
+	lines      map[string]*line
+	waiting    map[string]*exchange // By branch.
+	paces      map[string]*pace
+	borrowing  loop.Timer
+	challenged map[string]challenged
+	pulsed     map[string]*pulsed
+	paused     bool
 }
 
 // New returns a manager that owns nothing yet.
 func New(cfg Config) *Manager {
 	return &Manager{
 		cfg: cfg, view: &cluster.View{}, held: map[netip.Addr]cluster.Address{},
-		lines: map[string]*line{}, waiting: map[string]*exchange{}, turns: map[string][]time.Time{}, pulsed: map[string]*pulsed{},
+		lines: map[string]*line{}, waiting: map[string]*exchange{},
+		paces: map[string]*pace{}, challenged: map[string]challenged{}, pulsed: map[string]*pulsed{},
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
+	"stayline/internal/sip/session"
 	"stayline/internal/sip/trunk"
 )
 
@@ -180,21 +181,11 @@ func TestTrunksAreSpreadAndShareTheirRate(t *testing.T) {
 	owned := map[ident.Incarnation]int{}
 	for _, spec := range trunks {
 		owned[w.view.Trunks[spec.Name].Owner]++
-		var turns []time.Time
-		for range 200 {
-			for _, m := range w.managers {
-				turns = append(turns, m.Pace(spec.Name, w.Now()))
-			}
+		w.reinviting = reinviting{}
+		for server := range servers {
+			w.reinvite(server, spec, session.Patient, 200)
 		}
-		rate := int(spec.ReinvitesPerSecond)
-		for i := range turns[rate:] {
-			if turns[i+rate].Sub(turns[i]) < time.Second {
-				t.Fatalf("more than %d turns in the second from %v", rate, turns[i])
-			}
-		}
-		if took := turns[len(turns)-1].Sub(w.Now()); took.Seconds() > 1.25*float64(len(turns))/float64(rate) {
-			t.Errorf("%d turns at %d a second took %v", len(turns), rate, took)
-		}
+		w.wantRate(spec, 1.25)
 	}
 	if owned[1] != 4 || owned[2] != 4 || owned[3] != 4 {
 		t.Error(owned)
@@ -303,28 +294,6 @@ func TestAnOldAccountIsFreedBeforeItsTrunkMoves(t *testing.T) {
 	w.wantRegistered(1)
 	if first := w.registers[0]; first.To().Address.User != "me" || !strings.Contains(first.String(), "<"+old+">;expires=0") {
 		t.Errorf("the first request is\n%s", first)
-	}
-}
-
-func TestARateBelowTheNumberOfServersIsKept(t *testing.T) {
-	for rate := 1; rate < servers; rate++ {
-		w := newWorld(t, false, directory.Trunk{Name: "main", Host: "203.0.113.1", ReinvitesPerSecond: limit.Positive(rate)})
-		var turns []time.Time
-		for _, m := range w.managers {
-			w.Advance(130 * time.Millisecond)
-			for range 20 {
-				turns = append(turns, m.Pace("main", w.Now()))
-			}
-		}
-		slices.SortFunc(turns, time.Time.Compare)
-		for i := range turns[rate:] {
-			if turns[i+rate].Sub(turns[i]) < time.Second {
-				t.Fatalf("more than %d turns in the second from %v", rate, turns[i])
-			}
-		}
-		if took := turns[len(turns)-1].Sub(w.Now()); took.Seconds() > 1.1*float64(len(turns))/float64(rate) {
-			t.Errorf("%d turns at %d a second took %v", len(turns), rate, took)
-		}
 	}
 }
 

@@ -64,6 +64,7 @@ type world struct {
 	refuses func(*sipgo.Request) int
 	several bool // The carrier allows several contacts, and lists them.
 	stalled bool // The store takes no writes.
+	reinviting
 }
 
 func ipOf(server int) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(server + 1)}) }
@@ -84,6 +85,10 @@ func newWorld(t *testing.T, fixed bool, trunks ...directory.Trunk) *world {
 			Loop: w, Store: w, Resolver: w, Self: ident.Incarnation(i + 1), SIP: config.SIP{Port: 5060, TLSPort: 5061},
 			Guard: auth.NewGuard(keys.Secret{}, 1), Rand: rand.New(rand.NewPCG(uint64(i), 0)), Log: slog.New(slog.DiscardHandler),
 			Send: func(packet sip.Packet) { w.After(delay, func() { w.carry(i, packet) }) },
+			Wake: w.wake,
+			SendTurns: func(to ident.Incarnation, turns trunk.Turns) {
+				w.After(delay, func() { w.managers[to-1].TakeTurns(ident.Incarnation(i+1), turns) })
+			},
 		}))
 		w.managers[i].Hold(w.view.Addresses[ipOf(i)])
 	}

@@ -1,0 +1,90 @@
+package call_test
+
+import (
+	"regexp"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call"
+	"stayline/internal/sip/session"
+)
+
+const firstsChallenge = "WWW-Authenticate: Digest realm=\"first\", nonce=\"n\", qop=\"auth\"\r\n"
+
+var nonceUse = regexp.MustCompile(`cnonce=.*nc=\w+`)
+
+func TestAReinviteAndItsAnswerToAChallengeTakeEarlierTurns(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	carrier := w.carrier("first")
+	_, b := w.connect(w.phone("100"), outside, carrier)
+	refuseInvites(carrier, 1, sipgo.StatusUnauthorized, firstsChallenge)
+	w.turnEvery = time.Minute
+	w.lastTurn = w.now
+	h := w.calls()[0]
+	w.feed(h, call.Moved{IP: carrier.Flow.Local.Addr()})
+	for range 2 {
+		expect(w, "the ends that wait", len(w.turns), 1)
+		for ticket := range w.turns {
+			w.turns[ticket] = w.now
+		}
+		turn := w.now
+		w.feed(h, call.Tick{})
+		w.wait(2 * time.Second)
+		expect(w, "when the response came", w.respondedAt.Sub(turn), 2*latency)
+	}
+	expect(w, "the re-INVITEs", b.Reinvites, 1)
+}
+
+func TestAChallengedReinviteOfAnEndWithoutAudioStaysUrgent(t *testing.T) {
+	for fault, want := range map[fault][]session.Urgency{crashFixed: {session.Silent, session.StillSilent}, crashSent: {session.Patient, session.Pressed}} {
+		w := newWorld(t, fault, -1)
+		carrier := w.carrier("first")
+		w.connect(w.phone("100"), outside, carrier)
+		refuseInvites(carrier, 1, sipgo.StatusUnauthorized, firstsChallenge)
+		w.turnEvery, w.lastTurn = 2*time.Second, w.now.Add(time.Second)
+		w.strike(fault)
+		for _, urgency := range want { // Before the challenge, and after it.
+			w.wait(2 * time.Second)
+			expect(w, "the ends that wait", len(w.turns), 1)
+			expect(w, "the urgency", w.urgency, urgency)
+		}
+	}
+}
+
+func TestReinvitesAnswerTheChallengeThatAnotherCallHasDrawn(t *testing.T) {
+	for forbids, want := range map[bool]int{false: 2 + 1 + 1, true: 2 + 3 + 2} {
+		w := newWorld(t, crashFixed, -1)
+		carrier := w.carrier("first")
+		for _, extension := range []string{"100", "101", "102"} {
+			w.connect(w.phone(extension), outside, carrier)
+		}
+		invites, challenged, counts := 0, map[string]bool{}, map[string]bool{}
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			if !req.IsInvite() {
+				return 0, ""
+			}
+			invites++
+			given := req.GetHeader("Authorization")
+			switch id := req.CallID().Value(); {
+			case given == nil:
+				challenged[id] = true
+				return sipgo.StatusUnauthorized, firstsChallenge
+			case forbids && !challenged[id]:
+				return sipgo.StatusForbidden, ""
+			}
+			count := nonceUse.FindString(given.Value())
+			expect(w, "whether it repeats "+count, counts[count], false)
+			counts[count] = true
+			return 0, ""
+		}
+		w.turnEvery, w.lastTurn = 2*time.Second, w.now
+		for _, h := range w.calls() {
+			w.feed(h, call.Moved{IP: carrier.Flow.Local.Addr()})
+			w.wait(7 * time.Second)
+		}
+		expect(w, "the re-INVITEs", invites, want)
+		expect(w, "those that were accepted", len(counts), 3)
+	}
+}

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -59,4 +60,43 @@ func TestAReplacingDialogCountsTheEndsRequestsAfresh(t *testing.T) {
 		fresh.Hold(true)
 		w.holds(fresh, a)
 	})
+}
+
+func TestAPhoneWhoseRequestWentToALostAddressGetsANewDialog(t *testing.T) {
+	for name, c := range map[string]struct {
+		calls, missing bool
+		after          time.Duration
+		dialogs        int
+	}{
+		"a caller": {true, true, 15 * time.Second, 2}, "a callee": {false, true, 15 * time.Second, 2},
+		"a caller that sent none": {true, false, 15 * time.Second, 1}, "a phone whose request has timed out": {true, true, 40 * time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, crashFixed, -1)
+			desk, carrier := w.phone("100"), w.carrier("first")
+			desk.Flow.Local, desk.flows, desk.Headers = address(1), []sip.Flow{{Local: address(1), Remote: desk.Flow.Remote}}, "Supported: replaces\r\n"
+			var own *calltest.Call
+			if c.calls {
+				own, _ = w.connect(desk, outside, carrier)
+			} else {
+				_, own = w.connect(carrier, reception, desk)
+			}
+			if w.strike(crashFixed); c.missing {
+				w.garble = withoutRefers
+				own.Transfer("101")
+			}
+			w.wait(c.after)
+			own.Hold(false)
+			w.wait(time.Second)
+			expect(w, "its dialogs", len(desk.Calls), c.dialogs)
+		})
+	}
+}
+
+// withoutRefers loses every copy of a REFER, as a lost address does for a phone that tries no other.
+func withoutRefers(data []byte) []byte {
+	if bytes.HasPrefix(data, []byte("REFER ")) {
+		return nil
+	}
+	return data
 }

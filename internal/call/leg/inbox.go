@@ -171,6 +171,7 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.Replies.give(s.Side, server, Reply{Status: sipgo.StatusInternalServerError})
 	default:
 		s.skipped = s.skips(server.Seq)
+		s.Replacement.noteRequest(s.Side, req)
 		s.NextRemote, s.Path.Proxy = server.Seq+1, path.Proxy{}
 		if req.Method != sipgo.PRACK {
 			s.Life.UsedDialog(s.arrival(e))

@@ -210,7 +210,9 @@ func (s Recovery) loseAddress() {
 	if s.State == Ringing && !s.Ours && (!planned || s.Path.Lost()) && !s.Call.Status().Emergency {
 		s.Call.End(routing.ServerLost, s.Now) // Its CANCEL could no longer reach us.
 	}
-	s.Path.StaleContact = s.State == Up
+	if s.Path.StaleContact = s.State == Up; s.Path.StaleContact && !planned {
+		s.Replacement.lostUntil = s.Now.Add(txn.Timeout + txn.T2) // It goes on sending there until it has our re-INVITE.
+	}
 	// The responses to an INVITE of ours would go to the address that is gone.
 	switch out := s.Out; {
 	case out == nil || out.Unsent():

@@ -76,6 +76,9 @@ func (s offers) settle() {
 	if s.State != Up || s.Out != nil || s.Ack.Waiting() || !s.Audio.Anchor.IsValid() || s.Reinvite.Waiting() {
 		return
 	}
+	if s.Replacement.outlive(s.Side) {
+		return
+	}
 	// An end that has no audio is given no time for an ACK in doubt, which may be bound for a lost address as well.
 	in, outdated := s.In, s.outdated()
 	if in != nil && (!in.Final() || in.Accepted() && (!in.AckInDoubt || !in.grace.IsZero() && !outdated)) {

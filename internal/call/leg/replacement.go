@@ -40,6 +40,10 @@ type Replacement struct {
 	Callback string `cbor:"4,keyasint,omitempty"`
 	// FirstCallID names the leg in the record, once its dialog has been replaced.
 	FirstCallID string `cbor:"5,keyasint,omitempty"`
+
+	// Until lostUntil, a request that the end sent to an address that is gone may be timing out. missed says that one seems to be.
+	lostUntil time.Time
+	missed    bool
 }
 
 // noteAbilities reads what an end says of itself in its first INVITE, or in its 200 to ours.
@@ -63,6 +67,26 @@ func (r *Replacement) unstick(s Side) bool {
 	default:
 		return false
 	}
+	return true
+}
+
+// noteRequest looks for a request that went to a lost address, and that no 491 reveals: a REFER or an INFO. Its end may hang up when
+// that times out (RFC 3261 §12.2.1.2). The next request shows a gap, unless no earlier one is known. A phone that gives up a transfer
+// sends a re-INVITE.
+func (r *Replacement) noteRequest(s Side, req *sipgo.Request) {
+	unproved := s.NextRemote == 0 && req.CSeq().SeqNo > 1 && req.IsInvite()
+	r.missed = r.missed || s.IsPhone() && s.Now.Before(r.lostUntil) && (s.skipped || unproved)
+}
+
+// outlive gives such an end a new dialog, and reports whether it did. That would undo a hold or a transfer.
+func (r *Replacement) outlive(s Side) bool {
+	if !r.missed || s.In != nil || len(s.Queue) > 0 || s.Session.Holding {
+		return false
+	}
+	if r.missed = false; !r.ByInvite || !s.Now.Before(r.lostUntil) || s.Place.Referred {
+		return false
+	}
+	r.invite(s)
 	return true
 }
 
@@ -148,6 +172,7 @@ func (l *Leg) CallsBackFrom(old *Leg) bool {
 
 func (r *Replacement) changeDialog(s Side, fresh dialog.Dialog) {
 	r.FirstCallID, r.Tries, fresh.Seq = cmp.Or(r.FirstCallID, s.CallID), 0, s.Seq
+	r.lostUntil, r.missed = time.Time{}, false
 	s.Dialog, s.Queue, s.Replies = fresh, nil, Replies{}
 	s.Note(Agreed)
 	s.Call.DialogReplaced(s.Leg)

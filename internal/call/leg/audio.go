@@ -124,10 +124,11 @@ func (a *Audio) settle(s Side) {
 		return
 	}
 	allocation := Allocation{Leg: s.ID, IPv6: s.audioOverIPv6(), Onward: a.Anchor.IsValid(), Leaves: s.reserve()}
-	if s.IsPhone() {
-		allocation.Near = s.Path.Flow.Local.Addr()
-	} else {
+	if !s.IsPhone() {
 		allocation.Trunk, allocation.Near = s.Trunk, a.refuge(s)
+	} else if busy := !s.FaultAt.IsZero() || s.Backlog > 0; !busy || !s.Path.StaleContact {
+		// One that has left a lost address is silent until it has an anchor, and so waits for no other server's work.
+		allocation.Near = s.Path.Flow.Local.Addr()
 	}
 	s.Allocations, a.allocateAt = append(s.Allocations, allocation), s.Now.Add(askAgain)
 }

@@ -18,12 +18,17 @@ chan orders = [4] of { mtype, byte }; /* each with the number of messages writte
 byte written, asked, answered;        /* all count messages */
 bool waiting;                         /* the connection holds one */
 bool listed = true;                   /* the stored summary has the address */
+bool unsaved;                         /* the owner has claimed the call, and not saved it */
 bool inCall = true, reachable = true;
 bool running = true, lost, fenceSeen, cleared, claimed;
 
 active proctype world() {
 	mtype kind;
 	byte count;
+	if
+	:: skip
+	:: unsaved = true; listed = false /* The address is that of a second flow. */
+	fi;
 end:
 	do
 	/* The owner. */
@@ -34,11 +39,13 @@ end:
 #else
 		listed = written > 0
 #endif
+		; unsaved = false
 	}
+	:: d_step { running && unsaved -> unsaved = false; listed = written > 0 }
 	:: d_step {
 		running && written < MESSAGES -> written++; orders!message,written;
 #ifndef WITHOUT_SAVING
-		listed = true
+		listed = listed || !unsaved
 #endif
 	}
 	:: d_step { running && asked < written -> asked = written; orders!question,written }
@@ -81,7 +88,11 @@ end:
 	}
 
 	/* The heir, and the end. */
+#ifdef WITHOUT_ASKING_ALL
 	:: d_step { lost && (cleared || !listed || !reachable) -> claimed = true }
+#else
+	:: d_step { lost && (cleared || !listed && !unsaved || !reachable) -> claimed = true }
+#endif
 	:: d_step { waiting && reachable -> waiting = false; assert(!claimed) }
 	od
 }

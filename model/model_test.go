@@ -116,7 +116,7 @@ func TestEveryRuleOfAMoveIsNeeded(t *testing.T) {
 func TestNoMessageOfAnOldOwnerFollowsAClaim(t *testing.T) { wantSafe(t, search(t, "delivery.pml")) }
 
 func TestEveryRuleOfDeliveryIsNeeded(t *testing.T) {
-	for _, rule := range []string{"LISTING", "SAVING", "ASKING", "ASKING_AGAIN", "FENCE", "RESETTING"} {
+	for _, rule := range []string{"LISTING", "SAVING", "ASKING", "ASKING_AGAIN", "ASKING_ALL", "FENCE", "RESETTING"} {
 		t.Run(rule, func(t *testing.T) {
 			if output := search(t, "delivery.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
 				t.Fatal(output)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 )
 
@@ -67,6 +68,15 @@ type CallSummary struct {
 // Signals reports whether an end of the call has its signalling at the address.
 func (s CallSummary) Signals(ip netip.Addr) bool {
 	return slices.ContainsFunc(s.Ends, func(end End) bool { return end.Signal == ip })
+}
+
+// WritesUnlisted reports whether a call's new owner may write to any connection until its first save. An end whose fixed address
+// is gone has no audio until then, and only the call's value has its second flow. That owner's own heir asks every holder.
+func (v *View) WritesUnlisted(s CallSummary) bool {
+	return v.Level >= level.Five && slices.ContainsFunc(s.Ends, func(end End) bool {
+		address, known := v.Addresses[end.Signal]
+		return address.Fixed || !known
+	})
 }
 
 // For returns the call as one tenant sees it, or false if that has no part in it.

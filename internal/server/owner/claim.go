@@ -134,6 +134,7 @@ func (o *Owner) startAdopted(c *hosted, b takeover.Bid) {
 		o.dropDuplicate(duplicate)
 	}
 	c.busy, c.queue = true, []call.Event{b.Adopted}
+	c.delivery.anywhere = o.View.WritesUnlisted(b.Was.Summary)
 	waitedFrom := b.Adopted.Back
 	if b.Adopted.Planned {
 		waitedFrom = b.Adopted.LastAlive

@@ -21,7 +21,9 @@ const joinPatience = 160 * time.Millisecond
 // addresses to which it has written must say that they have nothing left. An owner that hands the call over asks them
 // itself, and runs the call until they have answered. For one that is lost, package takeover asks those of the stored summary.
 type delivery struct {
-	written  []writtenAddress
+	written []writtenAddress
+	// anywhere says that an heir would ask every holder. It lasts from a claim until the first save is made.
+	anywhere bool
 	askAgain loop.Timer
 	askAfter time.Duration
 }
@@ -47,11 +49,12 @@ func (d *delivery) prepare(messages []call.Message, stored *cluster.CallSummary)
 		ip := d.at(m.Flow.Local.Addr()).ip
 		unlisted = unlisted || m.Flow.Transport.Reliable() && !stored.Signals(ip) && !slices.Contains(stored.Written, ip)
 	}
-	return unlisted
+	return unlisted && !d.anywhere
 }
 
 // list completes a summary that is to be stored.
 func (d *delivery) list(summary cluster.CallSummary) cluster.CallSummary {
+	d.anywhere = false
 	for _, w := range d.written {
 		if !summary.Signals(w.ip) {
 			summary.Written = append(summary.Written, w.ip)

@@ -100,3 +100,16 @@ func TestACallThatCannotBeHandedOverSoonHasItsAskerCome(t *testing.T) {
 		t.Errorf("after half a second it is bound for server %d, and has sent %+v", h.call.heir, summoned)
 	}
 }
+
+func TestAnHeirWritesToAnyConnectionOnlyUntilItsFirstSave(t *testing.T) {
+	d, stored := delivery{anywhere: true}, cluster.CallSummary{}
+	if d.prepare([]call.Message{from(first, sip.TLS)}, &stored) {
+		t.Error("its first message needs a save")
+	}
+	if saving := d.list(stored); !slices.Equal(saving.Written, []netip.Addr{first}) {
+		t.Errorf("its first save has %v", saving.Written)
+	}
+	if !d.prepare([]call.Message{from(second, sip.TLS)}, &stored) {
+		t.Error("a message that follows that save needs none")
+	}
+}

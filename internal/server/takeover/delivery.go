@@ -38,6 +38,9 @@ func (t *Takeover) claimDelivered(l *loss, bids []*pending) {
 			for _, end := range b.Was.Summary.Ends {
 				b.awaited = append(b.awaited, end.Signal)
 			}
+			if b.Was.Summary.SavedUnder < b.Was.Epoch && t.View.WritesUnlisted(b.Was.Summary) {
+				b.awaited = slices.Collect(maps.Keys(t.View.Addresses))
+			}
 		}
 	}
 	t.claimClear(slices.DeleteFunc(slices.Clone(bids), func(b *pending) bool { return b.Paced }))

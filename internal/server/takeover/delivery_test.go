@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
@@ -104,6 +105,28 @@ func TestNoCallIsClaimedWithoutItsHoldersWord(t *testing.T) {
 		}
 		if loop.Advance(time.Second); claims != 1 {
 			t.Errorf("a call that %s was claimed %d times", name, claims)
+		}
+	}
+}
+
+func TestEveryHolderIsAskedAboutAnHeirThatSavedNothing(t *testing.T) {
+	const lost, self, other = ident.Incarnation(1), ident.Incarnation(2), ident.Incarnation(3)
+	here, there, gone := netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.3"), netip.MustParseAddr("192.0.2.1")
+	for savedUnder, want := range map[ident.Epoch][]netip.Addr{1: {here, there}, 2: nil} {
+		view := parttest.View(3)
+		view.Level, view.Servers[lost] = level.Five, cluster.Server{Incarnation: lost, Fenced: true}
+		view.Addresses = map[netip.Addr]cluster.Address{
+			here: {IP: here, Holder: self}, there: {IP: there, Holder: other}, gone: {IP: gone, Holder: lost, Home: "lost", Fixed: true},
+		}
+		s := survivor(looptest.New(), view, tally{self: self})
+		var asked []netip.Addr
+		s.do.AskDelivery = func(_ ident.Incarnation, question peer.Delivery) { asked = append(asked, question.IP) }
+		s.do.Reserve, s.do.Claim = func([]netip.AddrPort) {}, func([]Bid) {}
+		s.NoteFences()
+		summary := cluster.CallSummary{SavedUnder: savedUnder, Ends: []cluster.End{{Signal: gone}}}
+		s.takeShare(s.lost[lost], &callstore.Listing{Calls: []callstore.Listed{{Owned: cluster.Owned{ID: "call", Owner: lost, Epoch: 2, Via: here, Summary: summary}}}})
+		if !slices.Equal(asked, want) {
+			t.Errorf("about a call that was saved under epoch %d of 2, it asks %v", savedUnder, asked)
 		}
 	}
 }

@@ -52,7 +52,7 @@ They were written before the fixes had landed, and run against the code without 
 |---|---|
 | 30,800 fresh seeds, midway through the work | No bill was outside its doubt. Two had a needless doubt, of which one is fixed, and one seed had [a stale probe](bugs/rare-seeds-of-bills.md). |
 | A recorded load with 5,208 bills, whose hang-ups fell around 14 faults | Four were short with no doubt for [a cut-off holder](bugs/cut-off-holders-stop-taken-for-hang-up.md), and one for [a cancelled phone](bugs/bills-answer-before-held-cancel-billed-nothing.md). One call through a menu ended after its callee, as it should. |
-| The same after those fixes, with slow disks and 4,029 bills | 18 cancelled callees' legs and three transferred calls [are left](bugs/answer-before-any-response-is-read-billed-nothing.md). |
+| The same after those fixes, with slow disks and 4,029 bills | 18 [cancelled callees' legs](bugs/answer-before-any-response-is-read-billed-nothing.md) were wrong, and three transferred calls are [a lead](leads-level-5.md). |
 
 ## What is left
 
@@ -61,4 +61,3 @@ The package has grown from 2,900 lines to about 3,000, and 25 of them still ask 
 - Three routines date a BYE on UDP: by runs of copies, by one gap, and by two pulses. One could keep the set of ages that fit all proofs and copies.
 - `sentBy` has three cases that bill the middle of 1.5 s and call it exact. As bounds they would add to a late start and give needless doubts, so the start needs the same treatment first.
 - A silent end's BYE on a connection is still presumed prompt unless the transport reports a stall. A delay that it does not notice gives no doubt.
-- A cancelled callee whose 200 never comes has no line on which to state a doubt.

@@ -332,7 +332,7 @@ Models that had written none of the changes read these.
 | `test/repro/records-cut-csv-passes-for-whole` | A refusal counts as a pass. | As strict, once it required the status 505. |
 | The simulation's judge of bills | A cleared leg lasts until its end has the BYE. | Stricter, but for one upper bound that follows the same rule. |
 | `TestRecordWaitsForAnEndThatIgnoresOurByeOnlyWhileThatTalks` | It replaces a test that wanted the record within 1.5 s. | Looser by design. |
-| `TestHeirGivesTheBillThatTheOwnerWouldHave` | It compared the bounds, and no longer the final bill. | Weaker. |
+| `TestHeirGivesTheBillThatTheOwnerWouldHave` | It compared the bounds, and no longer the final bill. | Weaker. It [now compares both](bugs/bills-heir-forgets-a-witness.md), with no exception. |
 | `TestATrunksSilentDialogsShareItsPlacesForPulses` | Its forerunner pinned a bug. | The same budgets, but it does not count the probes that leave. |
 | `TestProbesKeepToACarriersRateAndHoldUpNoTakeover` | Its calls have places for probes. | The same bounds, and no longer covers calls without one. |
 | Four tests of the lease after a shared stall | They wait 31 s, where it was 6. | Looser. A shared stall now lengthens the lease for up to 30 s. |

@@ -4,8 +4,8 @@ Models that had written none of the code saw or read these while they tested c6a
 
 ## Bills
 
-- With fixed addresses, three phones on TCP or TLS answered as their address was lost, and 6 to 8 s were billed as nothing, with no doubt.
-- A carrier's call on TCP was billed 1.8 s short with no doubt while its claim waited for the ledger. A small script did not repeat it.
+- A carrier's call on TCP was billed 1.8 s short with no doubt while its claim waited for the ledger. A small script did not repeat it. The simulation has [one such cause](bugs/bills-mute-while-claim-waits-billed-short.md), which is fixed, but nothing shows that it was that call's.
+- Three calls whose blind transfer was under way in a cut of every uplink were 5 to 6 s off by a load's judge, with no doubt. In the one that was read, the call ended with its transferor, as the manual says of a transfer that is not made.
 - On crowded cores, a caller on TCP was billed 1.05 s too long, and in an audit a leg of 0 s was billed 501 ms.
 - A silent end that ignores our BYE now gets a doubt of 41 s, where it had none.
 

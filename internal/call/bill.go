@@ -170,8 +170,9 @@ func lineOf(l *leg.Leg, bill liveness.Bill) records.Leg {
 		r.Reported = records.Reported{Reports: reported.Blocks, LostPackets: reported.Lost, RoundTripMS: reported.RoundTripMS()}
 	}
 	if l.Life.Answered() {
-		r.Status, r.Codec = sipgo.StatusOK, codecOf(l)
-		r.BillableMS, r.DoubtMS = bill.Length().Milliseconds(), bill.Doubt().Milliseconds()
+		if r.BillableMS, r.DoubtMS = bill.Length().Milliseconds(), bill.Doubt().Milliseconds(); !l.Life.AnsweredTooLate() {
+			r.Status, r.Codec = sipgo.StatusOK, codecOf(l)
+		}
 	}
 	return r
 }

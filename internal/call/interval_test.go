@@ -200,3 +200,58 @@ func TestPhoneThatAnswersBeforeOurCancelCanLeaveIsBilled(t *testing.T) {
 		expect(w, "that the phone's leg covers its time", slices.ContainsFunc(r.Legs, covered), true)
 	})
 }
+
+func TestCalleeThatAnswersBeforeItsRingingIsReadIsBilled(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		w.lose("SIP/2.0 180")
+		a := w.carrier("first").Dial(reception)
+		b := w.rings(desk)
+		a.HangUp()
+		w.wait(5 * latency)
+		w.suspend(5 * time.Second)
+		b.Answer()
+		w.wait(5 * time.Second)
+		w.clears(b)
+		if !slices.ContainsFunc(w.recordOf(a).Legs, func(l records.Leg) bool { return l.SIPCallID == b.ID && l.BillableMS+l.DoubtMS >= 5000 }) {
+			t.Error("a leg of over 5 s is billed nothing, with no doubt")
+		}
+	})
+}
+
+// Our ACK and BYE wait for the store, and the callee hears silence meanwhile.
+func TestCalleeThatAnswersAsOurCancelLeavesIsBilledNothingWithATrueDoubt(t *testing.T) {
+	for _, wait := range []time.Duration{0, 3 * time.Second} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			a := w.carrier("first").Dial(reception)
+			b := w.rings(desk)
+			desk.broken = desk.Flow
+			a.HangUp()
+			w.wait(5 * latency)
+			b.Answer()
+			w.wait(wait)
+			desk.broken.Local = address(9)
+			w.clears(b)
+			line := w.recordOf(a).Legs[1]
+			expect(w, "the leg's bill", line.BillableMS, 0)
+			expect(w, "that its doubt covers the wait", line.DoubtMS >= wait.Milliseconds() && (wait > 0 || line.DoubtMS == 0), true)
+		})
+	}
+}
+
+func TestCancelledCalleeHasADoubtOnlyIfItMayHaveAnswered(t *testing.T) {
+	for fate, doubted := range map[string]bool{"refuses": false, "is dead": false, "rings and falls silent": true} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			desk.Off = fate == "is dead"
+			a := w.carrier("first").Dial(reception)
+			w.wait(time.Second)
+			desk.Off = fate != "refuses"
+			a.HangUp()
+			w.wait(5 * time.Second)
+			expect(w, "the records", len(w.records), 1)
+			expect(w, "that the leg of one that "+fate+" has a doubt", w.records[0].Legs[1].DoubtMS > 0, doubted)
+		})
+	}
+}

@@ -238,7 +238,11 @@ func (s *step) settleBills() {
 	s.followAnswer(s.leg(callerLeg))
 	open := false
 	for _, l := range s.Legs {
-		if l.Life.SettleCancel(l.Out != nil, s.Now); l.Life.Leaving() && s.On(l).Presence().Inquire() {
+		if doubt := l.Life.SettleCancel(l.Asked() || l.NeedsBye, s.Now, s.Backlog); doubt > 0 {
+			s.Record.Legs[l.Place.Line].DoubtMS = doubt.Milliseconds()
+			s.Note(leg.Learnt)
+		}
+		if l.Life.Leaving() && s.On(l).Presence().Inquire() {
 			left := s.closeBill(l)
 			if s.Recorders.left(s, l, left.At); s.Transfer != nil && s.Transfer.By == l.ID {
 				s.Transfer.Left, s.Bounds.Transferor = left.At, left
@@ -327,10 +331,10 @@ func (s *step) leave(l *leg.Leg) {
 	s.On(l).Leave()
 }
 
-// awaitAnswer keeps a callee's line in the record open if its 200 may be on the way. One that rings may also answer
-// while our CANCEL waits for the store. A call that was not admitted in time has rung nobody.
+// awaitAnswer keeps a callee's line in the record open until its final response, which may be a 200. A call that was not
+// admitted in time has rung nobody.
 func (s *step) awaitAnswer(l *leg.Leg) {
-	if isInvited(l) && s.Record.Cause != routing.Overloaded.Cause && (l.Life.MayHaveAnswered(s.Now) || l.Out.Proceeding) {
+	if isInvited(l) && s.Record.Cause != routing.Overloaded.Cause {
 		l.Life.Cancel(s.Now)
 	}
 }

@@ -54,6 +54,7 @@ func (j *judge) audit() {
 	for _, record := range j.records {
 		j.checkBills(record)
 		j.checkLegs(record)
+		j.checkUnconnected(record)
 	}
 	j.checkReached()
 }
@@ -106,6 +107,34 @@ func (j *judge) checkBills(record records.Record) {
 			witnessed: j.answerWitnessed(e) && j.leavingWitnessed(e, record),
 		})
 	}
+}
+
+// checkUnconnected holds the legs of callees that were never put through, whether or not the call was answered. One that answered
+// lasted no longer than its doubt allows, even if that was after our CANCEL. One that did not has no doubt without a fault.
+func (j *judge) checkUnconnected(record records.Record) {
+	w := j.world
+	for _, leg := range record.Legs {
+		billed, doubt := time.Duration(leg.BillableMS)*time.Millisecond, time.Duration(leg.DoubtMS)*time.Millisecond
+		for _, e := range w.street.ends {
+			if e.SIPCallID != leg.SIPCallID || e.Caller || j.bridged(e) || w.plan.Unfinished || record.Cause == "internal_error" {
+				continue
+			}
+			switch answered := sinceStart(e.Answered); {
+			case e == j.endOf(leg) && j.leaving(e, record).from-j.answeredBy(e)-billed > max(doubt, billingError):
+				w.fail("%v answered in vain and was billed %v with a doubt of %v, and lasted %v", e, billed, doubt, e.left()-answered)
+			case e.Answered == 0 && doubt > 0 && !j.disturbedIn(e, span{sinceStart(e.Invited), e.left() + unsavedTime}):
+				w.fail("%v never answered, and has a doubt of %v without a fault", e, doubt)
+			}
+		}
+	}
+}
+
+// answeredBy allows for a first 200 that the network has lost.
+func (j *judge) answeredBy(e *end) time.Duration {
+	if j.lostCopy("SIP/2.0 200", e) {
+		return sinceStart(e.Answered) + txn.T1
+	}
+	return sinceStart(e.Answered)
 }
 
 // endings returns when a call and each of its legs ended, given when each end left. A leg that we clear lasts until it has our BYE.

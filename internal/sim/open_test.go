@@ -7,10 +7,7 @@ import "testing"
 // Each of these fails: see journal/bugs/rare-seeds-of-level-4.md.
 func TestRareSeedsThatStillFail(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{"a re-INVITE follows the stray BYE of its dialog": {9290011825}})
-	replaySeeds(t, DrawHarsh, map[string][]uint64{
-		"an heir rings a callee anew after an outage, and is lost": {9280005229},
-		"a callee that answered in vain waits through a partition": {9280002060},
-	})
+	replaySeeds(t, DrawHarsh, map[string][]uint64{"an heir rings a callee anew after an outage, and is lost": {9280005229}})
 }
 
 // Each of these fails: see journal/bugs/rare-seeds-of-bills.md.

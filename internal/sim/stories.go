@@ -91,7 +91,9 @@ func (s *stage) survivor(callees ...*end) *end {
 func huntGroup(s *stage) {
 	caller := s.dial(s.alice, hunt)
 	s.tooSlow = func() bool { // Lost packets and slow writes can use up the group's second for each member.
-		return s.world.plan.Rough && slices.ContainsFunc(s.world.judge.records, func(r records.Record) bool { return r.SIPCallID == caller.SIPCallID && r.Cause == "no_answer" })
+		return s.world.plan.Rough && s.await(silenceLimit, func() bool {
+			return slices.ContainsFunc(s.world.judge.records, func(r records.Record) bool { return r.SIPCallID == caller.SIPCallID && r.Cause == "no_answer" })
+		})
 	}
 	callee := s.mustRing(caller, s.carol)
 	callee.Answer()

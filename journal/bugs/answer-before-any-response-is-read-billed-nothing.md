@@ -1,13 +1,27 @@
-# A callee whose responses have not been read when its call is cancelled is billed nothing
+# A callee that was never put through was billed nothing, with no doubt
 
-**Open.** Found by the author of [the work on bills](../bills-as-intervals.md), with a recorded load of 1,764 calls under 14 faults, three of them disks that took 0.4 to 1 s.
+**Found by** the author of [the work on bills](../bills-as-intervals.md), with a recorded load of 1,764 calls under 14 faults, and by a model that tested bills and had written none of the code.
 
-**How it shows.** 17 of 4,029 bills were callees' legs of up to 3.4 s, billed 0 s with no doubt. One more, of 5.3 s, answered in a cut of every uplink. The calls themselves were rightly unbilled.
+**How it showed.** On disks that took 0.4 to 1 s, 17 of 4,029 bills were callees' legs of up to 3.4 s, billed 0 s with no doubt. With fixed addresses, three phones on TCP or TLS that answered as their address was lost had 6 to 8 s billed so.
 
-**Cause.** In the two that were read, the caller's CANCEL was taken just after our INVITE had left, and before any response to it. `step.awaitAnswer` waits only for a callee that has responded, so the record was given at once. The callee answered while our CANCEL waited for that save.
+**Cause.** A cancelled callee's line said "0 s, no doubt" unless something showed otherwise. The simulation's judge did not look at the legs of an unanswered call, and let any other such leg begin at our ACK. Once it held every callee that was not put through to its true length, there were four ways:
 
-**What to try.** Wait for every callee that has been sent its INVITE. That delays a missed call's record by 4.5 s wherever a phone is dead, and has not been run through the simulation.
+| The callee | Why it had no bill |
+|---|---|
+| had not been heard to respond when its call ended | Nothing waited for it. |
+| answered on a connection that was gone | The wait ran out, and no answer passed for none given. |
+| answered as our CANCEL left, and a fault or a slow save then held our BYE | Its bill was never opened. In harsh seed 9280002060 it lasted 10 s. |
+| answered in an outage of 40 s, gave up, and rang anew for a copy of the INVITE | The 487 of its second dialog passed for the first's. This was harsh seed 67. |
 
-**A lead from the same run.** Three calls whose blind transfer was under way in a cut of every uplink were 5 to 6 s off by the load's judge, with no doubt. In the one that was read, the call ended with its transferor, as the manual says of a transfer that is not made. The other two were not read.
+**Fix.** Only a refusal proves that a callee never answered.
 
-**Test.** `TestCalleeThatAnswersBeforeItsRingingIsReadIsBilled` in `internal/call`.
+- Every callee that has been sent its INVITE is waited for.
+- One that answers gets an ordinary open bill. If that was no sooner than 0.5 s before our CANCEL really left, it is billed nothing, as promised, and its length goes into the doubt.
+- One that gives no final response has a doubt from its last ringing until it accepted our BYE, and of at most 32 s, after which it gives up our ACK. A refusal after a fault of over 28 s counts as none.
+- A phone that has ignored us from the start, with no fault, has no doubt. That is the manual's first known error, and otherwise every dead phone would have one.
+
+**Cost.** A missed call's record comes 4.5 s later where a phone is dead. A callee that answers too late costs one more save. Each callee that rang at a lost fixed address has a doubt on its leg, since its 487 goes to that address too.
+
+**What I got wrong.** I first dated the opened bill by the time up to which the call's events had been taken. That is centuries ago while an heir's backlog is unknown, and seed 367 ended a sound call for it.
+
+**Tests.** The judge's `checkUnconnected`, `TestPhoneThatAnswersAsItsFixedAddressIsLostHasADoubt` and `TestSeedsWhoseUnconnectedCalleesWereBilledNothing` in `internal/sim`. In `internal/call`, `TestCalleeThatAnswersBeforeItsRingingIsReadIsBilled`, `TestCalleeThatAnswersAsOurCancelLeavesIsBilledNothingWithATrueDoubt` and `TestCancelledCalleeHasADoubtOnlyIfItMayHaveAnswered`.

@@ -10,6 +10,6 @@
 
 **Cost.** A missed call's record comes one round trip later, or 4.5 s later if a phone that rang has gone.
 
-**What is left.** The tester's load had three phones on TCP that answered as their fixed address was lost, with legs of 6 to 8 s billed 0 s. Their 200 may never reach a server. That was not run again.
+**What is left.** The tester's load had three phones on TCP that answered as their fixed address was lost, with legs of 6 to 8 s billed 0 s. Their 200 never reaches a server, and they [now have a doubt](answer-before-any-response-is-read-billed-nothing.md).
 
 **Test.** `TestPhoneThatAnswersBeforeOurCancelCanLeaveIsBilled` in `internal/call`.

@@ -10,6 +10,6 @@
 
 **Cost.** A talking party that really hung up then, and whose connection held its BYE, has that doubt too. The cluster gets the same from both. The simulation's judge wants no doubt for it, and fails about one harsh seed in 4,000, such as 70700604.
 
-**What is left.** A BYE on a new connection tells nothing, like one that never comes, and so stays [a known error](known-errors-of-bills.md).
+**What is left.** A BYE that [may have waited](bills-mute-while-claim-waits-billed-short.md) for a new connection tells nothing, like one that never comes, and so stays [a known error](known-errors-of-bills.md).
 
 **Test.** `TestStopInAFaultDoesNotDateAByeThatAConnectionBringsLater` in `internal/call/liveness`.

@@ -6,11 +6,12 @@
 |---|---|
 | 9290011825 | A phone hangs up after a transfer, and gets the BYE with the highest CSeq that clears a stray dialog. A re-INVITE with a lower CSeq follows 0.1 s later. The phone had left the dialog by then. |
 | Harsh 9280005229 | A carrier answers in an outage of 40 s, and gives up. An heir repeats the INVITE, which makes it ring anew, and crashes at once. The next heir has only the old 200, and sends a BYE for that dialog. Nothing cancels the new one. |
-| Harsh 9280002060 | A ring group's phone answers in a blackout, and is cancelled after it. It gets our ACK, and a partition then holds our BYE back for 5.5 s. Its leg is billed 2 ms, where the judge wants that time too. It was in no call, so the judge may be the one that is wrong. |
 
-The first and the harsh ones fail at 5cdc119e too. All were only read. `go test -tags open ./internal/sim -run TestRareSeedsThatStillFail` shows them.
+Both fail at 5cdc119e too, and were only read. `go test -tags open ./internal/sim -run TestRareSeedsThatStillFail` plays them. Later changes have reordered their events so that they pass, but neither cause is fixed.
 
 ## Those that are fixed
+
+In harsh 9280002060 a ring group's second phone answered as a blackout began, and had our BYE 10 s later. Its leg [now has that doubt](answer-before-any-response-is-read-billed-nothing.md).
 
 In recorded 9280004593 and 9280005625 a recording [stopped while a REFER was being saved](centre-recording-lacks-talk-while-refer-is-saved.md).
 

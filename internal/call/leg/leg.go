@@ -210,7 +210,7 @@ func (l *Leg) Unconfirmed() bool { return l.In.first() && l.State == Up }
 // Cleared reports whether nothing is left to do for the leg.
 func (l *Leg) Cleared() bool {
 	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && !l.Life.Leaving() &&
-		l.Replies.Owed.deadline().IsZero() && l.trailsUntil.IsZero()
+		!l.Life.Cancelled() && l.Replies.Owed.deadline().IsZero() && l.trailsUntil.IsZero()
 }
 
 // Saved notes that the leg has been stored, and that its messages waited for that.

@@ -251,6 +251,8 @@ func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
 		o.ownResponse(s, res)
 	case res.IsProvisional() && s.Ours && o == nil && (!answered || tag != "" && tag != s.RemoteTag):
 		s.dismiss(res, flow, s.Next) // A copy of the INVITE came after its CANCEL, or after the end had forgotten it.
+	case res.StatusCode == sipgo.StatusRequestTerminated && !answered:
+		s.Life.Declined()
 	case !res.IsSuccess():
 	case tag != s.RemoteTag || !answered:
 		s.Unwanted.add(s, res, flow) // A second fork beyond a proxy answered.
@@ -292,6 +294,7 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 		o.connect(s, res)
 	default:
 		mayRing := func(other *Leg) bool { return other != s.Leg && other.Calling() && other.Out != nil }
+		s.Life.Declined()
 		switch unknown := res.StatusCode == sipgo.StatusBadExtension; {
 		case s.State != Clearing && o.AskOnly && unknown && !slices.ContainsFunc(s.Call.Legs(), mayRing):
 			s.Call.End(routing.ServerLost, s.Now)
@@ -387,6 +390,7 @@ func (o *Outgoing) cancel(s Side) {
 	}
 	o.Phase, o.Timer, s.Queue = Cancelled, txn.Timer{Expires: s.Now.Add(txn.Timeout)}, nil
 	s.Queue.Add(sipgo.CANCEL, content)
+	s.Life.CancelLeaves(s.Now)
 }
 
 // mayRingUnheard reports whether the end may ring since before a takeover, and ignore the heir's copies.

@@ -208,6 +208,8 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.Presence().probed(res)
 	case r.probes(s.Leg) && !res.IsSuccess():
 		s.Presence().insist()
+	case r.Method == sipgo.BYE && s.Life.Cancelled() && (res.IsSuccess() || res.StatusCode == sipgo.StatusCallTransactionDoesNotExists):
+		s.Life.ClearedUnanswered(s.Arrived)
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
 	case r.Method == sipgo.BYE && res.StatusCode != sipgo.StatusCallTransactionDoesNotExists:

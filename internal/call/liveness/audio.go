@@ -17,6 +17,8 @@ type audio struct {
 	lastAt    time.Time // Of the last packet that this owner was told of.
 	brokeAt   time.Time // Of the last packet before the latest stop, even if the audio is back.
 	pausedAt  time.Time // The same for the stop before that.
+	// vouchedStop had a witness in an earlier owner's time.
+	vouchedStop time.Time
 	// lapses may have lost a report, or have left an anchor that knows nothing of earlier packets.
 	lapses lapses
 

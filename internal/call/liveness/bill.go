@@ -52,17 +52,17 @@ func (b Bill) Doubt() time.Duration {
 	return max(min(less+datingError, b.Length()), more+datingError)
 }
 
-// Bill returns the bill of an answered end that has left. One that never showed that it had the answer is billed nothing.
+// Bill returns the bill of an answered end that has left. One that never showed that it had the answer is billed nothing,
+// and so is one that answered too late.
 func (e *Evidence) Bill() Bill {
 	b := Bill{e.start(), e.end()}
-	if !e.Confirmed() {
-		b.End.Earliest, b.End.At = b.Start.At, b.Start.At
-		if !e.Back().After(e.Answer.Given) {
-			b.End.Latest = b.Start.At
-		}
-		return b
-	}
-	switch {
+	switch start := b.Start.At; {
+	case e.AnsweredTooLate(): // Its 200 and our BYE were each on their way for a while.
+		return Bill{b.Start, Moment{start, start, b.End.Latest.Add(answerTrip)}}
+	case !e.Confirmed() && e.Back().After(e.Answer.Given):
+		return Bill{b.Start, Moment{start, start, b.End.Latest}}
+	case !e.Confirmed():
+		return Bill{b.Start, Exactly(start)}
 	case b.End.At.Before(b.End.Latest) && !e.silentBye().At.IsZero(): // Its copies have given the likeliest time.
 		return b
 	case b.End.Earliest.After(txn.Latest(e.shown(), e.echo(), e.handedAt)): // Unlike a planned move, a fault has no exact date.
@@ -122,6 +122,9 @@ func (e *Evidence) witnessedStop() time.Time {
 	if (atOurBye || !e.lastStop().IsZero() && !a.paused()) && a.witnessedStop(near) {
 		return stop
 	}
+	if v := a.vouchedStop; !v.IsZero() && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.kind != inherited && l.From.Sub(v) < near }) {
+		return v
+	}
 	pausedAt := a.pausedAt
 	if a.latest.flowing {
 		pausedAt = a.brokeAt
@@ -154,7 +157,7 @@ func (e *Evidence) mayHaveHungUp(at time.Time) bool {
 	return len(e.bye.copies) == 0 || slices.ContainsFunc(e.bye.copies, func(a Arrival) bool {
 		age := a.At.Sub(at)
 		if a.Stream {
-			return age < Precision || e.bye.severed || !slices.ContainsFunc(e.signal, func(l lapse) bool { return l.From.Sub(at) < datingError && l.To.Sub(at) > Precision })
+			return age < Precision || e.bye.severed && a.awaitedHolder(at) || !slices.ContainsFunc(e.signal, func(l lapse) bool { return l.From.Sub(at) < datingError && l.To.Sub(at) > Precision })
 		}
 		return a.Detoured || !a.readAtOnce() || (age-nearestCopy(age)).Abs() < txn.T1
 	})

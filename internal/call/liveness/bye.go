@@ -36,6 +36,12 @@ type Arrival struct {
 // readAtOnce reports whether At is not the time of a frozen machine's waking.
 func (a *Arrival) readAtOnce() bool { return !a.Late || a.Calm > 0 }
 
+// awaitedHolder reports whether a request of the given time may have found no server to connect to. An end backs off for as
+// long again as it found none.
+func (a *Arrival) awaitedHolder(at time.Time) bool {
+	return a.Detoured || a.Late && at.Sub(a.At.Add(-a.Calm)) < datingError+a.After.To.Sub(a.After.From)
+}
+
 // outlasted reports whether the end has shown, since whatever makes a request Late, that it is there. It then made the request afterwards.
 func (e *Evidence) outlasted(a *Arrival) bool {
 	over := a.At.Add(-a.Calm - closeEnough)

@@ -71,7 +71,7 @@ type Evidence struct {
 	requestedAt time.Time
 	// RangAt rises. A callee had not yet answered then. It is zero at an heir that was not told.
 	RangAt time.Time `level:"2"`
-	// CancelledAt is set from when a callee leaves its call until it is clear whether it had answered by then.
+	// CancelledAt is when a callee left its call unanswered, and then when our CANCEL left. It is cleared if no answer comes.
 	CancelledAt time.Time `level:"3"`
 	rung        bool      // It has given this owner a provisional response.
 
@@ -96,6 +96,8 @@ const (
 	saidBye
 	// wordless says that it sent no BYE, though one would have come after any fault. So the lack of one shows nothing.
 	wordless
+	// declined says that a callee has refused its INVITE.
+	declined
 )
 
 func (e *Evidence) found(f finding) bool { return e.findings&f != 0 }

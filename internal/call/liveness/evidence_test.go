@@ -148,17 +148,13 @@ func TestTrueLengthIsWithinTheDoubtAndNoBillIsTooLong(t *testing.T) {
 func TestHeirGivesTheBillThatTheOwnerWouldHave(t *testing.T) {
 	eachHistory(t, func(seed uint64, _ *rand.Rand, h history) {
 		s := story{Watch: h.told(h.facts, func(*Watch) {})}
-		want, final := Bill{s.start(), s.end()}, s.Bill()
+		bounds, final := Bill{s.start(), s.end()}, s.Bill()
 		s.inherit()
 		s.ExpectAudio(h.sends, start)
-		if got := (Bill{s.start(), s.end()}); (got.Length()-want.Length()).Abs() > time.Millisecond || got.Doubt() < want.Doubt()-time.Millisecond {
-			t.Errorf("seed %d: %v with a doubt of %v, not %v with %v", seed, got.Length(), got.Doubt(), want.Length(), want.Doubt())
-		}
-		// The final bills differ only where the heir lacks a witness, and centres a doubt away.
-		got, uncentred := s.Bill(), Bill{s.start(), s.end()}
-		centred := got.Doubt() == 0 && uncentred.Doubt() > 0 && (got.Length()-h.left.Sub(start)).Abs() <= Precision
-		if !centred && ((got.Length()-final.Length()).Abs() > time.Millisecond || got.Doubt() < final.Doubt()-time.Millisecond) {
-			t.Errorf("seed %d: the final bill is %v with a doubt of %v, not %v with %v", seed, got.Length(), got.Doubt(), final.Length(), final.Doubt())
+		for _, c := range []struct{ got, want Bill }{{Bill{s.start(), s.end()}, bounds}, {s.Bill(), final}} {
+			if got, want := c.got, c.want; (got.Length()-want.Length()).Abs() > time.Millisecond || got.Doubt() < want.Doubt()-time.Millisecond {
+				t.Errorf("seed %d: %v with a doubt of %v, not %v with %v", seed, got.Length(), got.Doubt(), want.Length(), want.Doubt())
+			}
 		}
 	})
 }

@@ -1,8 +1,10 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
+	"stayline/internal/call/wiretime"
 	"stayline/internal/sip/txn"
 )
 
@@ -15,8 +17,10 @@ type ringing struct {
 	asked   int // Since the last lapse.
 	// streamedAt rises. A provisional response came on a connection then, though it may have been of any age.
 	streamedAt   time.Time
-	cancelUnsent bool // Our CANCEL may be waiting for the store.
-	undescribed  bool // Only its 200 had its description, so it had no reason to send audio before that.
+	goneBy       time.Time // When it accepted a BYE or knew no dialog, though its answer never came.
+	cancelHeld   bool      // Our CANCEL waits for a provisional response (RFC 3261 §9.1).
+	cancelUnsent bool      // It may be waiting for the store.
+	undescribed  bool      // Only its 200 had its description, so it had no reason to send audio before that.
 }
 
 // RingCheckAt returns when a ringing callee is to be sent a copy of its INVITE, or zero for never.
@@ -49,22 +53,53 @@ func (e *Evidence) MayHaveAnswered(now time.Time) bool {
 	return back.After(e.RangAt) && now.Sub(back) < min(back.Sub(e.RangAt)+txn.T1, byeCopies)
 }
 
-// Cancel is Leave for a callee that is not known to have answered.
-func (w *Watch) Cancel(now time.Time) { w.CancelledAt, w.ringing.cancelUnsent = now, true }
+// Cancel is Leave for a callee that has been sent its INVITE, and is not known to have answered.
+func (w *Watch) Cancel(now time.Time) {
+	w.CancelledAt, w.ringing.cancelHeld, w.ringing.cancelUnsent = now, true, true
+}
+
+// CancelLeaves notes that it is being sent a CANCEL.
+func (w *Watch) CancelLeaves(now time.Time) {
+	if w.Cancelled() && w.ringing.cancelHeld {
+		w.CancelledAt, w.ringing.cancelHeld, w.ringing.cancelUnsent = now, false, true
+	}
+}
 
 // Cancelled reports whether SettleCancel has yet to decide.
-func (w *Watch) Cancelled() bool { return !w.CancelledAt.IsZero() }
+func (w *Watch) Cancelled() bool { return !w.CancelledAt.IsZero() && w.ToldAt.IsZero() }
 
-// SettleCancel opens a bill after all if the callee may have answered well before our CANCEL left. Pending says that its
-// INVITE has no final response.
-func (w *Watch) SettleCancel(pending bool, now time.Time) {
-	if !w.Cancelled() || pending && now.Before(w.cancelDue()) {
-		return
+// AnsweredTooLate reports whether a callee answered as our CANCEL left, or later. It is billed nothing.
+func (e *Evidence) AnsweredTooLate() bool {
+	return !e.CancelledAt.IsZero() && !e.ringing.cancelHeld && e.CancelledAt.Sub(e.start().Earliest) <= txn.T1
+}
+
+// Declined takes a callee's refusal of its INVITE.
+func (w *Watch) Declined() { w.findings |= declined }
+
+// ClearedUnanswered takes its 200 or 481 to the BYE that follows if there is no refusal.
+func (w *Watch) ClearedUnanswered(came wiretime.Time) { lower(&w.ringing.goneBy, came.Earliest()) }
+
+// SettleCancel opens the bill of a callee that has answered after all. Pending says that it has a request to answer yet. Once
+// it has none or has had its time, the result is the doubt of its leg: it may have answered unheard, and stayed until it had our
+// BYE or had given up our ACK. A refusal disproves that, unless a fault lasted until it may have forgotten its first answer.
+// So does its ignoring us with no fault.
+func (w *Watch) SettleCancel(pending bool, now time.Time, backlog time.Duration) (doubt time.Duration) {
+	if !w.Cancelled() {
+		return 0
 	}
-	if w.Answered() && w.CancelledAt.Sub(w.start().Earliest) > txn.T1 {
+	switch forgot := slices.ContainsFunc(w.signal, func(l lapse) bool { return l.To.Sub(l.From) > txn.Timeout-txn.T2 }); {
+	case w.Answered():
 		w.Leave(now)
+		return 0
+	case w.found(declined) && !forgot:
+	case pending && now.Add(-backlog).Before(w.cancelDue()):
+		return 0
+	case forgot || !w.ringing.cancelHeld || w.Back().After(w.RangAt):
+		left := txn.Earliest(w.ringing.goneBy, w.RangAt.Add(txn.Timeout))
+		doubt = Bill{Exactly(w.RangAt), Moment{w.RangAt, w.RangAt, left}}.Doubt()
 	}
 	w.CancelledAt, w.ringing.cancelUnsent = time.Time{}, false
+	return doubt
 }
 
 func (w *Watch) cancelDue() time.Time {

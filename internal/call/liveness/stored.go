@@ -60,6 +60,8 @@ type StoredInquiry struct {
 	Disowned bool      `cbor:"7,keyasint,omitempty"`
 	// ToldAt is left out if it is no sooner than GoneBy.
 	ToldAt time.Time `cbor:"8,keyasint,omitzero" level:"5"`
+	// Witnessed is when the end's audio stopped, if a witness of that narrows the bill.
+	Witnessed time.Time `cbor:"9,keyasint,omitzero" level:"5"`
 }
 
 // OpenBill returns one of which only its times are known, and whether the end has anything more to say.
@@ -104,7 +106,10 @@ func (w *Watch) store() Stored {
 		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
 	}
 	if s.Answer.Shown = w.answerShown(); !w.Answered() {
-		s.RangAt, s.CancelledAt = w.RangAt, w.CancelledAt
+		s.RangAt = w.RangAt
+	}
+	if w.Cancelled() || w.Leaving() && w.AnsweredTooLate() {
+		s.CancelledAt = w.CancelledAt
 	}
 	if w.Reinvited.Sub(s.Seen) > closeEnough {
 		s.Reinvited = w.Reinvited
@@ -121,6 +126,9 @@ func (w *Watch) store() Stored {
 		}
 		if w.ToldAt.Before(w.GoneBy) {
 			s.Inquiry.ToldAt = w.ToldAt
+		}
+		if w.GoneBy.Sub(w.end().Latest) > closeEnough {
+			s.Inquiry.Witnessed = w.witnessedStop()
 		}
 		sent := w.silentBye()
 		if lower(&s.Inquiry.GoneBy, sent.Latest); sent.Earliest.Before(sent.Latest) && !w.ByeAt.IsZero() {
@@ -142,7 +150,7 @@ func (s *Stored) Watch() Watch {
 	s.restoreAudio(&w.Evidence)
 	if q := s.Inquiry; q != nil {
 		w.ToldAt, w.GoneBy, w.inquiry = cmp.Or(q.ToldAt, q.GoneBy), q.GoneBy, &inquiry{stage: q.Stage, due: q.Due, over: q.Over, spoke: q.Spoke, disowned: q.Disowned}
-		if q.HungUp {
+		if w.audio.vouchedStop = q.Witnessed; q.HungUp {
 			w.findings |= saidBye
 		}
 		if !s.ByeAt.IsZero() {

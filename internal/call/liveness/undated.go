@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/sip/txn"
@@ -28,7 +29,8 @@ func (e *Evidence) silentBye() Moment {
 }
 
 // datedByGap returns when a BYE was sent by an end that was there at the given time. Whichever copy comes next, its
-// distance from the first to arrive fits only one age of that, except that the fourth looks like every later one.
+// distance from the first to arrive fits only one age of that, except that the fourth looks like every later one. But a copy
+// may be late, and a timer slow. So a fit chooses what is billed, and does not prove that the end had gone over T1 before its BYE came.
 func (b *bye) datedByGap(there time.Time) Moment {
 	came := b.first().At
 	for i, c := range b.copies {
@@ -38,20 +40,29 @@ func (b *bye) datedByGap(there time.Time) Moment {
 		}
 		for _, age := range [...]time.Duration{0, txn.T1, thirdCopy, fourthCopy} {
 			switch sent := came.Add(-age); {
-			case (nearestCopy(age+gap)-age-gap).Abs() >= gapSlack || there.Sub(sent) > gapSlack:
+			case (nearestCopy(age+gap)-age-gap).Abs() >= gapSlack || there.Sub(sent) > gapSlack || b.refutes(age):
 			case age == fourthCopy && sent.Sub(there) > txn.T2-gapSlack:
-				return Moment{there, sent, sent}
-			case age == thirdCopy: // The first copy of an end whose T1 is 2 s looks the same.
+				return Moment{there, sent, came}
+			case age > txn.T1:
 				return Moment{sent, sent, came}
 			default:
 				return Exactly(sent)
 			}
 		}
-		if i > 1 && gap < fourthCopy-thirdCopy { // Its timer is not the usual one, but has not backed off.
+		if i > 1 && gap < fourthCopy-thirdCopy || b.refutes(thirdCopy) && b.refutes(fourthCopy) { // Its timer has not backed off.
 			return Exactly(came)
 		}
 	}
 	return Moment{there, came, came}
+}
+
+// refutes reports whether the first copy to arrive cannot have been of the given age. Another then came when the end had sent
+// none for longer than a network keeps a datagram.
+func (b *bye) refutes(age time.Duration) bool {
+	return slices.ContainsFunc(b.copies, func(c Arrival) bool {
+		middle := age + c.At.Sub(b.first().At) - (strayTime-gapSlack)/2
+		return c.readAtOnce() && (middle-nearestCopy(middle)).Abs() > (strayTime+gapSlack)/2
+	})
 }
 
 // undated reports whether a further copy may yet date a silentBye.

@@ -91,10 +91,10 @@ func TestCancelledCalleesAnswerIsAwaitedForAsLongAsItsConnectionMayBackOff(t *te
 	s.Rang(Arrival{At: at(1), Stream: true})
 	s.outage(2, 16)
 	s.Cancel(at(16))
-	s.SettleCancel(true, at(27))
+	s.SettleCancel(true, at(27), 0)
 	s.CalleeAnswered(at(27))
 	s.AnswerArrived(Arrival{At: at(27), Stream: true})
-	if s.SettleCancel(false, at(27)); !s.Leaving() || s.Bill().Doubt() < 25*time.Second {
+	if s.SettleCancel(false, at(27), 0); !s.Leaving() || s.Bill().Doubt() < 25*time.Second {
 		t.Errorf("it has a doubt of %v", s.Bill().Doubt())
 	}
 }
@@ -104,7 +104,7 @@ func TestCancelledCalleesAnswerIsAwaitedThoughTheCutWasFoundLate(t *testing.T) {
 	s.Rang(Arrival{At: at(1), Stream: true})
 	s.outage(5, 16) // It began at 2.
 	s.Cancel(at(16))
-	if s.SettleCancel(true, at(29)); !s.Cancelled() {
+	if s.SettleCancel(true, at(29), 0); !s.Cancelled() {
 		t.Error("its answer is no longer awaited")
 	}
 }

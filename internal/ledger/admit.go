@@ -15,7 +15,7 @@ type Admit struct {
 }
 
 // Since implements the level's guard.
-func (*Admit) Since() level.Level { return level.Two }
+func (a *Admit) Since() level.Level { return a.Commit.Since() }
 
 func (a *Admit) code(c *coder) {
 	a.Commit.code(c)

@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 )
 
@@ -56,18 +59,42 @@ type Write struct {
 	Record []byte // Stored in the same step, if there is one.
 	// End keeps nothing of the call but its id, against a repeated INVITE.
 	End bool
+	// Patched says that Summary, Audio and Value are patches of the stored ones, as in codec.Patch.
+	Patched bool
 }
 
 func (w *Write) code(c *coder) {
 	w.Call.code(c)
 	blob(c, &w.Record)
-	c.flag(&w.End)
+	c.flags(&w.End, &w.Patched)
+}
+
+// patch makes the write's parts whole. The call that it replaces may be nil.
+func (w *Write) patch(was *Call) error {
+	if was == nil {
+		was = new(Call)
+	}
+	var errs [3]error
+	w.Summary, errs[0] = codec.Patch(was.Summary, w.Summary)
+	w.Audio, errs[1] = codec.Patch(was.Audio, w.Audio)
+	w.Value, errs[2] = codec.Patch(was.Value, w.Value)
+	return errors.Join(errs[:]...)
 }
 
 // Save applies all of its writes or none. Each is of another call.
 type Save struct{ Writes []Write }
 
 func (save *Save) code(c *coder) { structs(c, &save.Writes) }
+
+// Since implements the level's guard.
+func (save *Save) Since() level.Level {
+	for i := range save.Writes {
+		if save.Writes[i].Patched {
+			return level.Five
+		}
+	}
+	return level.Base
+}
 
 // Refusal says why a Save changed nothing.
 type Refusal uint8
@@ -122,8 +149,10 @@ func (save *Save) write(s *State, by ident.Incarnation) Saved {
 	return saved
 }
 
+// check also makes a write that it accepts whole.
 func (s *State) check(w *Write, by ident.Incarnation) Refusal {
-	switch was := s.calls.get(w.ID); {
+	was := s.calls.get(w.ID)
+	switch {
 	case w.Serial != 0:
 		if was == nil || was.Serial != w.Serial || was.Owner != by {
 			return Taken
@@ -132,6 +161,9 @@ func (s *State) check(w *Write, by ident.Incarnation) Refusal {
 		return Taken
 	case s.records.bytes > maxPendingBytes:
 		return Full
+	}
+	if w.Patched && w.patch(was) != nil {
+		return Taken
 	}
 	return 0
 }

@@ -72,13 +72,20 @@ func (c *coder) length(n int) int {
 	return n
 }
 
-func (c *coder) flag(b *bool) {
+func (c *coder) flag(b *bool) { c.flags(b) }
+
+// flags share a byte, so one that is added at the end changes nothing until it is set.
+func (c *coder) flags(all ...*bool) {
 	var n uint8
-	if *b {
-		n = 1
+	for i, b := range all {
+		if *b {
+			n |= 1 << i
+		}
 	}
 	if number(c, &n); c.reading {
-		*b = n != 0
+		for i, b := range all {
+			*b = n&(1<<i) != 0
+		}
 	}
 }
 

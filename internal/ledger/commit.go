@@ -19,7 +19,7 @@ type Commit struct {
 }
 
 // Since implements the level's guard.
-func (*Commit) Since() level.Level { return level.Two }
+func (commit *Commit) Since() level.Level { return max(level.Two, commit.Save.Since()) }
 
 func (commit *Commit) code(c *coder) {
 	commit.Save.code(c)

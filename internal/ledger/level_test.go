@@ -31,8 +31,7 @@ func TestABatchThatCannotBeReadIsRefusedAndNeverSkipped(t *testing.T) {
 
 func TestARequestWaitsForItsLevelWhichASnapshotKeeps(t *testing.T) {
 	newer := early(command[Open, Done]())
-	newer.since = level.One
-	s, requests := New(), []request{{&newer, &Open{}}}
+	s, requests := New(), []request{{&newer, &Open{}, level.One}}
 	if err := errorOf(s.serve(requests, 0)); !errors.As(err, new(level.Refusal)) || s.open {
 		t.Errorf("below its level it gets %v", err)
 	}
@@ -56,9 +55,18 @@ func TestEveryRequestSinceTheLowestLevelNamesItsOwn(t *testing.T) {
 	const oldCommands, oldQueries = 14, 14 // Those of fcf2955, and Raise.
 	for _, kinds := range [][]kind{commands[oldCommands:], queries[oldQueries:]} {
 		for _, k := range kinds {
-			if k.since == level.Base {
+			if sinceOf(k.fresh()) == level.Base {
 				t.Errorf("%v needs a method Since", reflect.TypeOf(k.fresh()))
 			}
+		}
+	}
+}
+
+func TestAPatchNeedsLevelFiveInEveryKindOfSave(t *testing.T) {
+	commit := Commit{Save: Save{Writes: []Write{{}, {Patched: true}}}}
+	for _, batch := range [][]byte{Lone(&commit.Save), Lone(&commit), Lone(&Supersede{commit}), Lone(&Admit{Commit: commit})} {
+		if needs, _ := New().Vet(batch); needs != level.Five {
+			t.Errorf("%T needs level %d", Commands(batch)[0], needs)
 		}
 	}
 }

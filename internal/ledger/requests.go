@@ -31,8 +31,6 @@ type kind struct {
 	run   func(s *State, by ident.Incarnation, request coded) coded
 	// early requests are served before Open.
 	early bool
-	// Below this level a request is refused, along with the rest of its batch.
-	since level.Level
 }
 
 // A request begins with its place in one of these lists. Logs on disk hold commands, so a new one goes at the end,
@@ -66,7 +64,6 @@ func command[C, A any, PC interface {
 }, PA pointerTo[A]]() kind {
 	return kind{
 		fresh: func() coded { return PC(new(C)) },
-		since: sinceOf(PC(new(C))),
 		run:   func(s *State, by ident.Incarnation, request coded) coded { return PA(new(request.(PC).apply(s, by))) },
 	}
 }
@@ -77,12 +74,11 @@ func query[Q, A any, PQ interface {
 }, PA pointerTo[A]]() kind {
 	return kind{
 		fresh: func() coded { return PQ(new(Q)) },
-		since: sinceOf(PQ(new(Q))),
 		run:   func(s *State, _ ident.Incarnation, request coded) coded { return PA(new(request.(PQ).answer(s))) },
 	}
 }
 
-// sinceOf returns the level with which a type of request came.
+// sinceOf returns the level that a request needs.
 func sinceOf(request coded) level.Level {
 	if newer, is := request.(interface{ Since() level.Level }); is {
 		return newer.Since()
@@ -115,6 +111,8 @@ func appendRequest(data []byte, request coded) []byte {
 type request struct {
 	*kind
 	value coded
+	// Below this level it is refused, along with the rest of its batch.
+	since level.Level
 }
 
 // readRequests reads to the end of the input.
@@ -124,9 +122,9 @@ func readRequests(c *coder, kinds []kind) (all []request, _ error) {
 		if tag >= len(kinds) {
 			return nil, errMalformed
 		}
-		r := request{&kinds[tag], kinds[tag].fresh()}
-		r.value.code(c)
-		all = append(all, r)
+		value := kinds[tag].fresh()
+		value.code(c)
+		all = append(all, request{&kinds[tag], value, sinceOf(value)})
 	}
 	return all, c.finish()
 }

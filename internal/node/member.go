@@ -9,13 +9,13 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
-	"stayline/internal/call"
 	"stayline/internal/cluster/warden"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/opening"
 	"stayline/internal/provision"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
+	"stayline/internal/server/callstore"
 	"stayline/internal/store/member"
 	"stayline/internal/store/replica/voter"
 )
@@ -34,7 +34,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		retention = keeping.Retention
 	}
 	records, err := archive.Start(ctx, archive.Config{
-		Store: n.store, Ledger: n.ledger, State: state, Local: local, Stranded: call.Stranded,
+		Store: n.store, Ledger: n.ledger, State: state, Local: local, Stranded: callstore.Stranded(n.secret),
 		DataDir: n.cfg.DataDir, Cluster: n.secret.ClusterID(), Retention: retention, Sinks: sinks, KnowsDate: n.time.Agreed, Troubles: &trouble.Node, Log: n.log,
 	})
 	if err != nil {

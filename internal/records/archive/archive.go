@@ -50,8 +50,8 @@ type Config struct {
 	Retention func(context.Context) time.Duration
 	// KnowsDate, if set, says whether the node's time is the cluster's yet. Until then no record expires.
 	KnowsDate func() bool
-	// Stranded is call.Stranded.
-	Stranded func(stored []byte, lastAlive, now time.Time) (*records.Record, error)
+	// Stranded is callstore.Stranded.
+	Stranded func(stored *ledger.Call, lastAlive, now time.Time) (*records.Record, error)
 	Sinks    []Sink
 	Troubles *trouble.Board // It may be nil.
 	Log      *slog.Logger

@@ -42,7 +42,7 @@ func (a *Archive) strandedIn(ctx context.Context, old *ledger.State, parted iden
 			lastAlive = owned.Summary.SavedAt
 		}
 		panics.Contain(panics.Message, a.config.Log, func() {
-			if record, err := a.config.Stranded(call.Value, cmp.Or(call.LastAlive, lastAlive), clock.Now()); err != nil {
+			if record, err := a.config.Stranded(call, cmp.Or(call.LastAlive, lastAlive), clock.Now()); err != nil {
 				a.config.Log.Error("a call of an old ledger cannot be read, and gets no record", "call", call.ID, "err", err)
 			} else {
 				stored = append(stored, codec.Encode(level.Trim(reached, record)))

@@ -20,8 +20,8 @@ import (
 func stranding(t *testing.T, at level.Level, call int) *site {
 	t.Helper()
 	s := newSite(t, func(config *archive.Config) {
-		config.Stranded = func(stored []byte, _, _ time.Time) (*records.Record, error) {
-			return codec.Decode[*records.Record](stored)
+		config.Stranded = func(stored *ledger.Call, _, _ time.Time) (*records.Record, error) {
+			return codec.Decode[*records.Record](stored.Value)
 		}
 	})
 	s.write(1)

@@ -36,6 +36,7 @@ func New(env *part.Env, session *ledger.Session, secret keys.Secret) *Store {
 // It is zero until the call is admitted.
 type Version struct {
 	serial ident.Serial
+	parts  *parts // Nil if the next save is to be whole.
 }
 
 // Spooled is that of a write which the ledger has yet to answer. The spool that gave it out knows the true one.

@@ -32,8 +32,9 @@ func (s *Store) Claim(claims []Claim, done func([]Claimed, error)) {
 		outcomes := make([]Claimed, len(claims))
 		for i, value := range answer.Values {
 			if outcome := &outcomes[i]; value != nil && err == nil {
-				outcome.Won, outcome.Version = true, Version{answer.Serial}
-				if outcome.Value, outcome.Err = s.sealer.open(claims[i].Was.ID, value); outcome.Err == nil {
+				stored := new(parts)
+				outcome.Won, outcome.Version = true, Version{answer.Serial, stored}
+				if outcome.Value, stored.value, outcome.Err = s.sealer.read(claims[i].Was.ID, value); outcome.Err == nil {
 					outcome.Machine, outcome.Err = call.Decode(outcome.Value)
 				}
 			}

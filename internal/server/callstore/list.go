@@ -51,7 +51,7 @@ func (s *Store) List(share Share, done func(*Listing)) {
 func (s *Store) list(stored *ledger.Call) Listed {
 	owned, err := stored.Owned()
 	if err == nil {
-		owned.Audio, err = s.sealer.open(owned.ID, owned.Audio)
+		owned.Audio, _, err = s.sealer.read(owned.ID, owned.Audio)
 	}
 	if err != nil {
 		s.env.Log.Error("an ownership record is unreadable", "call", owned.ID, "error", err)

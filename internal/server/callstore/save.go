@@ -65,9 +65,10 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 		return
 	}
 	command, saves := &ledger.Commit{Save: ledger.Save{Writes: make([]ledger.Write, len(writes))}, Txns: txnsOf(writes)}, make([]Saved, len(writes))
+	supersedes := slices.ContainsFunc(writes, func(w Write) bool { return w.Behind != nil })
 	for i, w := range writes {
 		w.Owned.Serial, w.Owned.Seen = w.Was.serial, s.env.View.Rev
-		command.Save.Writes[i], saves[i] = s.prepare(w)
+		command.Save.Writes[i], saves[i] = s.prepare(w, supersedes)
 	}
 	answered := func(answer ledger.Committed, err error) {
 		if err != nil {
@@ -81,7 +82,7 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 		done(saves, nil)
 	}
 	switch {
-	case slices.ContainsFunc(writes, func(w Write) bool { return w.Behind != nil }):
+	case supersedes:
 		s.supersede(command, writes, answered)
 	case len(writes[0].Premises) > 0:
 		s.admit(command, writes[0].Premises, answered)
@@ -129,7 +130,8 @@ func (s *Store) send(command *ledger.Commit, insist bool, done func(ledger.Commi
 
 var refusals = map[ledger.Refusal]error{ledger.Taken: ErrTaken, ledger.Full: store.ErrBusy, ledger.Stale: ErrStale}
 
-func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
+// prepare writes a call whole if it is not known what that will replace.
+func (s *Store) prepare(w Write, whole bool) (write ledger.Write, saved Saved) {
 	saved.Owned = w.Owned
 	if write.End = w.Done; w.Done {
 		write.ID, write.Epoch, write.Serial, write.Seen = w.Owned.ID, w.Owned.Epoch, w.Owned.Serial, w.Owned.Seen
@@ -138,8 +140,15 @@ func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 		for _, scope := range w.Machine.Uses() {
 			write.Uses = append(write.Uses, string(scope))
 		}
-		write.Value, write.Absorbed = s.sealer.seal(write.ID, w.Machine.Encode(s.env.View.Level), w.Machine.Confidential()), w.Machine.Absorbed()
-		write.Audio = s.sealer.seal(write.ID, write.Audio, w.Machine.Confidential()) // An anchor's Spec has the last key.
+		write.Value, write.Absorbed = w.Machine.Encode(s.env.View.Level), w.Machine.Absorbed()
+		switch confidential := w.Machine.Confidential(); {
+		case s.env.View.Level < level.Five:
+			write.Value, write.Audio = s.sealer.seal(write.ID, write.Value, confidential), s.sealer.seal(write.ID, write.Audio, confidential)
+		case whole:
+			saved.Version.parts = s.sealer.whole(&write.Call, confidential)
+		default:
+			saved.Version.parts, write.Patched = s.sealer.patch(&write.Call, w.Was.parts, confidential), true
+		}
 	}
 	if w.Record != nil {
 		write.Record = codec.Encode(level.Trim(s.env.View.Level, w.Record))

@@ -12,10 +12,12 @@ import (
 	"stayline/internal/sip/sdp"
 )
 
-// sealedMark begins a sealed value. Any other begins with its codec's version.
-const sealedMark = 0xff
+// sealedMark begins a sealed value, and linkMark each link of a chain. Any other value begins with its codec's version.
+const sealedMark, linkMark = 0xff, 0xfe
 
-// sealer keeps SRTP keys and typed PINs off the members' disks. Other values stay plain, since the log compresses those.
+var errCutShort = errors.New("a sealed value is cut short")
+
+// sealer keeps SRTP keys and typed PINs off the members' disks. Other values stay plain, since the ledger can patch those.
 // Its nonces are long enough to be drawn at random for every save in a cluster's life.
 type sealer struct {
 	aead   cipher.AEAD
@@ -39,8 +41,13 @@ func (s *Store) Open(id ident.CallID, sealed []byte) ([]byte, error) {
 	return s.sealer.open(id, sealed)
 }
 
+// secret reports whether a call's value or its anchors must be sealed. An anchor's Spec has the last key that was typed.
+func secret(value []byte, confidential bool) bool {
+	return len(value) > 0 && (confidential || sdp.NamesSuite(value))
+}
+
 func (s sealer) seal(id ident.CallID, value []byte, confidential bool) []byte {
-	if len(value) == 0 || !confidential && !sdp.NamesSuite(value) {
+	if !secret(value, confidential) {
 		return value
 	}
 	sealed := make([]byte, 1+s.aead.NonceSize(), 1+s.aead.NonceSize()+len(value)+s.aead.Overhead())
@@ -50,18 +57,25 @@ func (s sealer) seal(id ident.CallID, value []byte, confidential bool) []byte {
 }
 
 func (s sealer) open(id ident.CallID, stored []byte) ([]byte, error) {
+	value, _, err := s.openAny(id, stored)
+	return value, err
+}
+
+// openAny also reports whether it took another secret than the one that seals.
+func (s sealer) openAny(id ident.CallID, stored []byte) (value []byte, byOther bool, err error) {
 	head := 1 + s.aead.NonceSize()
 	switch {
 	case len(stored) == 0 || stored[0] != sealedMark:
-		return stored, nil
+		return stored, false, nil
 	case len(stored) < head:
-		return nil, errors.New("a sealed value is cut short")
+		return nil, false, errCutShort
 	}
-	value, err := s.aead.Open(nil, stored[1:head], stored[head:], []byte(id))
+	value, err = s.aead.Open(nil, stored[1:head], stored[head:], []byte(id))
+	byOther = err != nil
 	for _, other := range s.others {
 		if err != nil {
 			value, err = other.Open(nil, stored[1:head], stored[head:], []byte(id))
 		}
 	}
-	return value, err
+	return value, byOther, err
 }

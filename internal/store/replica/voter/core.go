@@ -127,7 +127,7 @@ func (c *core) settle() {
 		}
 		// Raft drops proposals while it hands leadership over.
 		if basic.LeadTransferee == raft.None {
-			c.proposals.admit(c.node, c.groupDue, int(c.applier.backlog.Load()))
+			c.proposals.admit(c.node, c.groupRoom, int(c.applier.backlog.Load()))
 		}
 		if !c.node.HasReady() {
 			return
@@ -141,8 +141,20 @@ func (c *core) readsDue() bool {
 	return len(c.reads.waiting) > 0 && (c.reads.urgent || c.groups.mayStart())
 }
 
-// groupDue waits for the disk too, as the batches would have to anyway.
-func (c *core) groupDue() bool { return c.writer.idle() && c.groups.start() }
+// groupRoom returns how many bytes of ordinary batches may go now. Unless they join an urgent one, they wait for a
+// group to be due, and for the disk too, as they would have to anyway.
+func (c *core) groupRoom(joining bool) int {
+	if !joining && (!c.writer.idle() || !c.groups.mayStart()) {
+		return 0
+	}
+	room := c.links.flows(c.node, c.roll.Seats).room(time.Duration(c.writer.synced.Load()))
+	if room <= 0 {
+		c.groups.putOff()
+	} else if !joining {
+		c.groups.start()
+	}
+	return room
+}
 
 func (c *core) handle(ready raft.Ready) {
 	c.publish(c.node.BasicStatus()) // First, so that no request of a term that is over is matched with an entry.
@@ -262,7 +274,9 @@ func (c *core) tick(ctx context.Context) error {
 				c.applier.add(applyJob{snapshot: true})
 			}
 			c.memory.trim(c.neededAfter(node), int(c.snapshotter.size.Load()))
-			c.proposals.window.trip = c.links.majorityTrip(c.roll.Seats)
+			if c.Status().Leader == c.self.ID {
+				c.proposals.window.trip = c.links.flows(node, c.roll.Seats).trip()
+			}
 			windowBytes.Set(float64(c.proposals.window.size()))
 			backlogBytes.Set(float64(c.proposals.backlog + c.proposals.queued + int(c.applier.backlog.Load())))
 		})

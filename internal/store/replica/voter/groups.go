@@ -46,5 +46,13 @@ func (g *groups) mayStart() bool {
 	return false
 }
 
+// putOff has wake called a group later.
+func (g *groups) putOff() {
+	if now := time.Now(); !now.Before(g.due) {
+		g.due = now.Add(time.Second / groupsPerSecond)
+		g.timer.Reset(time.Second/groupsPerSecond + time.Microsecond)
+	}
+}
+
 // busy reports whether batches have had to wait of late.
 func (g *groups) busy() bool { return time.Since(g.due) < 2*time.Second/groupsPerSecond }

@@ -44,7 +44,7 @@ type link struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	heard, probed time.Time
-	trip          atomic.Int64 // The quickest round trip of late.
+	conn          atomic.Pointer[wire.Conn] // nil between connections.
 }
 
 func newLinks(c *core, config Config, spawn func(func(context.Context)) bool) *links {
@@ -136,23 +136,26 @@ func (l *link) stream(conn *wire.Conn, keepingUp allowance) error {
 		return err
 	}
 	conn.Widen(mostWindow)
+	l.conn.Store(conn)
+	defer l.conn.Store(nil)
 	pacer := wire.NewPacer(conn)
 	defer pacer.Close()
-	var (
-		body     []byte
-		measured time.Time
-	)
+	warming := newWarming()
+	defer warming.timer.Stop()
+	var body []byte
 	for messages := []*raftpb.Message(nil); ; clear(messages) {
 		select {
 		case <-pacer.Ended():
 			return io.EOF
 		case <-l.messages.Ready():
+			messages = l.messages.Take(messages)
+			warming.putOff()
+		case <-warming.timer.C:
+			messages = messages[:0]
+			if padding := warming.next(conn.Flow()); padding != nil {
+				messages = append(messages, padding)
+			}
 		}
-		if time.Since(measured) > time.Second {
-			measured = time.Now()
-			l.trip.Store(int64(conn.Trip()))
-		}
-		messages = l.messages.Take(messages)
 		for _, m := range messages {
 			var err error
 			if body, err = (proto.MarshalOptions{}).MarshalAppend(body[:0], m); err != nil {

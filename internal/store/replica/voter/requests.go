@@ -45,10 +45,10 @@ func (p *proposals) add(r request, urgent bool) {
 
 // admit gives Raft what may go now. Ordinary batches gather until a group is due or an urgent batch starts one, and
 // then share one sync and one message to each follower.
-func (p *proposals) admit(node *raft.RawNode, due func() bool, applying int) {
+func (p *proposals) admit(node *raft.RawNode, room func(joining bool) int, applying int) {
 	p.urgent = p.take(p.urgent, applying, math.MaxInt)
-	if len(p.ordinary) > 0 && p.backlog+applying < p.window.size() && (len(p.admitted) > 0 || due()) {
-		p.ordinary = p.take(p.ordinary, applying, p.window.size())
+	if used := p.backlog + applying; len(p.ordinary) > 0 && used < p.window.size() {
+		p.ordinary = p.take(p.ordinary, applying, used+min(p.window.size()-used, room(len(p.admitted) > 0)))
 	}
 	if len(p.admitted) == 0 {
 		return

@@ -1,12 +1,6 @@
 package voter
 
-import (
-	"slices"
-	"time"
-
-	"stayline/internal/store"
-	"stayline/internal/store/quorum"
-)
+import "time"
 
 const (
 	leastWindow, mostWindow = 2 << 20, 16 << 20
@@ -34,16 +28,4 @@ func (w *window) note(bytes, ahead int, took time.Duration) {
 	if gain < 0 || 2*ahead > w.size() { // A window that is not used has not shown that it may be larger.
 		w.extra = min(max(w.extra+int(gain*float64(bytes)), 0), mostWindow-leastWindow)
 	}
-}
-
-// majorityTrip returns the round trip to the farthest of the nearest voters that answer and make a majority.
-func (ls *links) majorityTrip(seats []quorum.Seat) time.Duration {
-	voters, trips := quorum.Voters(seats), []time.Duration{0}
-	for _, s := range voters {
-		if ls.heardWithin(s.ID, 6*Heartbeat) {
-			trips = append(trips, time.Duration(ls.to[s.ID].trip.Load()))
-		}
-	}
-	slices.Sort(trips)
-	return trips[min(store.Majority(len(voters)), len(trips))-1]
 }

@@ -3,8 +3,6 @@ package voter
 import (
 	"testing"
 	"time"
-
-	"stayline/internal/store/quorum"
 )
 
 // path is the way to a majority: a bottleneck, and a delay that no amount of data changes.
@@ -67,21 +65,5 @@ func TestAWindowThatIsNotUsedDoesNotGrow(t *testing.T) {
 	}
 	if w.size() != leastWindow {
 		t.Errorf("it has %d bytes", w.size())
-	}
-}
-
-func TestTheWindowFollowsTheNearestMajorityThatAnswers(t *testing.T) {
-	ls, seats := links{to: map[quorum.ID]*link{}}, []quorum.Seat{{ID: 1}, {ID: 6, Learner: true}}
-	for id, trip := range map[quorum.ID]time.Duration{2: 1, 3: 70, 4: 71, 5: 50, 6: 2} {
-		ls.to[id] = &link{heard: time.Now().Add(time.Hour)}
-		if ls.to[id].trip.Store(int64(trip)); id != 6 {
-			seats = append(seats, quorum.Seat{ID: id})
-		}
-	}
-	if trip := ls.majorityTrip(seats); trip != 50 {
-		t.Errorf("with all members it is %v", trip)
-	}
-	if ls.to[5].heard = (time.Time{}); ls.majorityTrip(seats) != 70 {
-		t.Errorf("without the tie-breaker it is %v", ls.majorityTrip(seats))
 	}
 }

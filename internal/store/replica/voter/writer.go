@@ -30,6 +30,7 @@ type writer struct {
 	disk    *disk.Log
 	jobs    *queue.Queue[writeJob]
 	unsaved atomic.Int64 // Entries that wait or are being synced.
+	synced  atomic.Int64 // How long the last sync took.
 	start   uint64       // The last snapshot marked.
 
 	// The group being gathered.
@@ -133,6 +134,7 @@ func (w *writer) flush() error {
 	}
 	if len(w.entries) > 0 {
 		took := time.Since(began)
+		w.synced.Store(int64(took))
 		syncSeconds.Observe(took.Seconds())
 		w.core.shortcuts.NoteSync(took)
 	} else if w.syncAsked {

@@ -51,10 +51,11 @@ type Frame struct {
 
 // Conn may have one reader and one writer at a time.
 type Conn struct {
-	secure *tls.Conn
-	in     *bufio.Reader
-	out    *bufio.Writer
-	reads  atomic.Uint64
+	secure   *tls.Conn
+	in       *bufio.Reader
+	out      *bufio.Writer
+	reads    atomic.Uint64
+	bbrSince time.Time // The writer's. It is zero without BBR.
 }
 
 type countingReader struct {
@@ -168,6 +169,7 @@ func (c *Conn) Progress() uint64 { return c.reads.Load() }
 
 // Write buffers a frame. The next Send reports any error.
 func (c *Conn) Write(frame Frame) {
+	c.skipProbe()
 	header := binary.BigEndian.AppendUint32(c.out.AvailableBuffer(), uint32(len(frame.Body)))
 	_, _ = c.out.Write(binary.BigEndian.AppendUint64(append(header, byte(frame.Kind)), frame.ID))
 	_, _ = c.out.Write(frame.Body)

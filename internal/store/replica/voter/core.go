@@ -194,7 +194,9 @@ func (c *core) store(m *raftpb.Message) {
 	for _, entry := range m.Entries {
 		c.links.appended.Add(int64(len(entry.Data)))
 	}
-	c.proposals.place(m.Entries)
+	if c.proposals.place(m.Entries); len(m.Entries) > 0 && c.handedTerm != c.Status().Term {
+		c.reads.rideOn(m.Entries[0].GetIndex())
+	}
 	c.writer.add(job)
 }
 

@@ -151,3 +151,52 @@ func TestABusyLeaderHoldsOnlyOrdinaryReadsForItsNextGroup(t *testing.T) {
 		}
 	})
 }
+
+// A takeover's lists come just before its fences.
+func TestANewLeadersFirstWriteConfirmsTheReadsBeforeItAndNoOthers(t *testing.T) {
+	c, term := undriven(t), new(uint64)
+	c.Campaign()
+	*term = c.Status().Term + 1
+	hear := func(kind raftpb.MessageType, index uint64) {
+		for _, job := range c.writer.jobs.Take(nil) {
+			nettest.Must(t, c.writer.gather(job))
+		}
+		nettest.Must(t, c.writer.flush())
+		c.drive(func(node *raft.RawNode) {
+			for _, from := range []uint64{1, 2} {
+				nettest.Must(t, node.Step(&raftpb.Message{Type: &kind, From: &from, To: new(uint64(1)), Term: term, Index: &index}))
+			}
+		})
+		for _, job := range c.applier.jobs.Take(nil) {
+			nettest.Must(t, c.applier.do(t.Context(), job))
+		}
+	}
+	hear(raftpb.MsgPreVoteResp, 0)
+	hear(raftpb.MsgVoteResp, 0)
+	var answers [2]int
+	ask := func(i int) {
+		nettest.Must(t, c.whileLeading(*term, func(*raft.RawNode) {
+			c.reads.add(request{ctx: t.Context(), reply: func([]byte) { answers[i]++ }}, true)
+		}))
+	}
+	ask(0)
+	nettest.Must(t, c.whileLeading(*term, func(*raft.RawNode) {
+		c.proposals.add(request{ctx: t.Context(), data: wire.Pack([]byte("fence")), reply: func([]byte) {}}, true)
+	}))
+	ask(1)
+	fence := c.proposals.placed[0].index
+	if hear(raftpb.MsgAppResp, fence-1); answers != [2]int{0, 0} {
+		t.Fatalf("an entry from before the reads got them %v answers", answers)
+	}
+	if hear(raftpb.MsgAppResp, fence); answers != [2]int{1, 0} {
+		t.Fatalf("the fence got them %v answers", answers)
+	}
+	for _, m := range c.links.to[2].messages.Take(nil) {
+		if m.GetType() == raftpb.MsgHeartbeat {
+			c.receive(quorum.Seat{ID: 2}, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: m.To, To: m.From, Term: term, Context: m.Context})
+		}
+	}
+	if hear(raftpb.MsgAppResp, fence); answers != [2]int{1, 1} {
+		t.Errorf("after the round they have %v answers", answers)
+	}
+}

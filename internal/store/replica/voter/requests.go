@@ -112,6 +112,9 @@ type reads struct {
 	urgent     bool // One of those is.
 	confirming []round
 	confirmed  []request // In order of index.
+	// riding has copies of the first ridden of waiting, in order of index.
+	riding []request
+	ridden int
 }
 
 type round struct {
@@ -124,13 +127,28 @@ func (r *reads) add(read request, urgent bool) {
 	r.waiting, r.urgent = append(r.waiting, read), r.urgent || urgent
 }
 
+// rideOn lets the commit of a new entry confirm the reads that came before it. A new leader can begin no round until its
+// first commit, so that is often a round trip sooner. Where disks are slow, the round still answers first.
+func (r *reads) rideOn(index uint64) {
+	for ; r.ridden < len(r.waiting); r.ridden++ {
+		read := &r.waiting[r.ridden]
+		ctx, answered := context.WithCancel(read.ctx)
+		reply := read.reply
+		read.ctx, read.index, read.reply = ctx, index, func(answer []byte) {
+			answered()
+			reply(answer)
+		}
+		r.riding = append(r.riding, *read)
+	}
+}
+
 func (r *reads) confirm(node *raft.RawNode, rounds *uint64) {
 	if under := len(r.confirming); len(r.waiting) == 0 || under == mostRounds || under > 0 && time.Since(r.confirming[under-1].began) < overlapAfter {
 		return
 	}
 	*rounds++
 	next := round{binary.BigEndian.AppendUint64(nil, *rounds), time.Now(), r.waiting}
-	r.confirming, r.waiting, r.urgent = append(r.confirming, next), nil, false
+	r.confirming, r.waiting, r.urgent, r.ridden = append(r.confirming, next), nil, false, 0
 	node.ReadIndex(next.name)
 }
 
@@ -159,8 +177,10 @@ func (r *reads) note(states []raft.ReadState) {
 
 // due removes those that the applier can answer after the entries that it has.
 func (r *reads) due(handed uint64) (due []request) {
-	for len(r.confirmed) > 0 && r.confirmed[0].index <= handed {
-		due, r.confirmed = append(due, r.confirmed[0]), r.confirmed[1:]
+	for _, line := range [...]*[]request{&r.riding, &r.confirmed} {
+		for len(*line) > 0 && (*line)[0].index <= handed {
+			due, *line = append(due, (*line)[0]), (*line)[1:]
+		}
 	}
 	return due
 }

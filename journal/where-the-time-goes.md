@@ -12,6 +12,8 @@ The smallest cluster that answers them has 36 servers, 5 members, 18 machines fo
 The third table asks the first question again of 6d446954, which has the fixes made since the second, with the loss of the site that holds the ledger's leader.
 It also asks why each lost, misbilled or unrecorded call was so, and what the leader's packets are. One machine cannot say, because it cannot hold 400,000 flows and 30,000 calls. The cluster is the same.
 
+The fourth asks where the bottleneck has moved with one plan for a site, a window that follows the round trip, saves as patches and carriers' lines. It also asks how many set-ups a second that cluster holds at a p99 under 1 s, and what gives way there.
+
 ## What was run
 
 `scenarios/sites-fixed.yaml`, by the steps of `bench/growth/run`, on 60 virtual machines: servers and endpoints with 4 cores, members with 6. The sites were 70 ms apart and each 50 ms from the tie-breaker, with 0.1% loss.

@@ -23,6 +23,8 @@ type pending struct {
 	listed callstore.Listed
 	// awaited has the addresses whose connections may hold its messages.
 	awaited []netip.Addr
+	// yields is set while it leaves the loop to the addresses that are moving.
+	yields bool
 }
 
 func (b *pending) key() lostCall { return lostCall{b.Was.Owner, b.Was.ID} }
@@ -30,9 +32,11 @@ func (b *pending) key() lostCall { return lostCall{b.Was.Owner, b.Was.ID} }
 // claimDelivered claims each call once no connection holds a message of its lost owner's. Such a message cannot be
 // withdrawn, and the end would otherwise obey it under the next epoch (journal/bugs/old-request-follows-the-claim.md).
 // Only an address's holder can say so. One that says nothing is replaced, and its heir is asked.
-// Calls that are not paced are claimed as soon as that is known, and the others in rounds.
+// A call is claimed as soon as that is known, but one that is paced first waits for a round if any address moves.
 func (t *Takeover) claimDelivered(l *loss, bids []*pending) {
+	moving := slices.ContainsFunc(l.addresses, t.View.Reachable)
 	for _, b := range bids {
+		b.yields = b.Paced && moving
 		if t.undelivered[b.key()] = b; t.do.AskDelivery != nil {
 			b.awaited = slices.Clone(b.Was.Summary.Written)
 			for _, end := range b.Was.Summary.Ends {
@@ -43,20 +47,34 @@ func (t *Takeover) claimDelivered(l *loss, bids []*pending) {
 			}
 		}
 	}
-	t.claimClear(slices.DeleteFunc(slices.Clone(bids), func(b *pending) bool { return b.Paced }))
+	t.claimClear(bids)
 	t.claimRound(l, bids)
 }
 
-// claimClear makes those of the bids that wait for no holder.
+// claimClear makes those of the bids that wait for nothing.
 func (t *Takeover) claimClear(bids []*pending) {
-	var ready []Bid
 	for _, b := range bids {
-		if t.undelivered[b.key()] == b && len(t.awaitedAt(b)) == 0 {
+		if t.undelivered[b.key()] == b && !b.yields && !t.awaits(b) {
 			delete(t.undelivered, b.key())
-			ready = append(ready, b.Bid)
+			t.gathered = append(t.gathered, b.Bid)
 		}
 	}
-	t.do.Claim(ready)
+	t.claimGathered()
+}
+
+// claimGathered makes a write at most once in claimEvery. A site's loss brings each survivor an answer from each holder about
+// each lost server, and a write for each of those would keep the ledger's leader busy for longer than they save.
+func (t *Takeover) claimGathered() {
+	if t.gathering || len(t.gathered) == 0 {
+		return
+	}
+	bids := t.gathered
+	t.gathered, t.gathering = nil, true
+	t.Loop.HurryAfter(claimEvery, func() {
+		t.gathering = false
+		t.claimGathered()
+	})
+	t.do.Claim(bids)
 }
 
 // claimRound asks again each time, since a holder that is not ready gives no answer.
@@ -76,7 +94,7 @@ func (t *Takeover) claimRound(l *loss, bids []*pending) {
 	before := t.View
 	next := sync.OnceFunc(func() {
 		for _, b := range bids {
-			if len(t.awaitedAt(b)) > 0 {
+			if b.yields = false; t.awaits(b) {
 				t.followMoves(b.listed, before)
 			}
 		}
@@ -108,15 +126,16 @@ func (t *Takeover) awaitedAt(b *pending) []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(b.awaited), func(ip netip.Addr) bool { return !t.View.Reachable(ip) })
 }
 
+func (t *Takeover) awaits(b *pending) bool { return slices.ContainsFunc(b.awaited, t.View.Reachable) }
+
 // Delivered takes a holder's answer to AskDelivery.
 func (t *Takeover) Delivered(answer peer.Delivery) {
-	var silent []*pending
+	var answered []*pending
 	for _, id := range answer.Calls {
 		if b := t.undelivered[lostCall{answer.Lost, id}]; b != nil {
-			if b.awaited = slices.DeleteFunc(b.awaited, func(ip netip.Addr) bool { return ip == answer.IP }); !b.Paced {
-				silent = append(silent, b)
-			}
+			b.awaited = slices.DeleteFunc(b.awaited, func(ip netip.Addr) bool { return ip == answer.IP })
+			answered = append(answered, b)
 		}
 	}
-	t.claimClear(silent)
+	t.claimClear(answered)
 }

@@ -1,6 +1,7 @@
 package takeover
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -48,7 +49,7 @@ func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
 	s.takeShare(s.lost[lost], listing)
 	loop.Advance(24 * time.Second)
 	for id, delivered := range deliveredAfter {
-		if late := claimedAfter[id] - delivered; claimedAfter[id] == 0 || late < 0 || late > 2*claimAfter {
+		if after, claimed := claimedAfter[id]; !claimed || after < delivered || after > delivered+claimAfter+claimEvery {
 			t.Errorf("the %s call is claimed after %v", id, claimedAfter[id])
 		}
 	}
@@ -127,6 +128,52 @@ func TestEveryHolderIsAskedAboutAnHeirThatSavedNothing(t *testing.T) {
 		s.takeShare(s.lost[lost], &callstore.Listing{Calls: []callstore.Listed{{Owned: cluster.Owned{ID: "call", Owner: lost, Epoch: 2, Via: here, Summary: summary}}}})
 		if !slices.Equal(asked, want) {
 			t.Errorf("about a call that was saved under epoch %d of 2, it asks %v", savedUnder, asked)
+		}
+	}
+}
+
+// siteLoss has one survivor take a call of each lost server's at each holder, whose answers come 1 ms apart from the given time.
+// It returns when each write of claims was made, and the number of bids.
+func siteLoss(fixed bool, answersFrom time.Duration) (writes []time.Duration, bids int) {
+	const servers, self = 36, ident.Incarnation(36)
+	view, loop := parttest.View(servers), looptest.New()
+	ipOf := func(inc ident.Incarnation) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(inc)}) }
+	view.Addresses = map[netip.Addr]cluster.Address{}
+	for inc := ident.Incarnation(1); inc <= servers; inc++ {
+		view.Servers[inc] = cluster.Server{Incarnation: inc, Fenced: inc <= servers/2}
+		view.Addresses[ipOf(inc)] = cluster.Address{IP: ipOf(inc), Holder: inc, Fixed: fixed}
+	}
+	s, began := survivor(loop, view, tally{self: self}), loop.Now()
+	s.do.AskDelivery = func(to ident.Incarnation, question peer.Delivery) {
+		loop.After(max(0, answersFrom+time.Duration(to-servers/2)*time.Millisecond-loop.Now().Sub(began)), func() { s.Delivered(question) })
+	}
+	s.do.Claim = func(some []Bid) { writes, bids = append(writes, loop.Now().Sub(began)), bids+len(some) }
+	s.NoteFences()
+	for lost := ident.Incarnation(1); lost <= servers/2; lost++ {
+		var share []*pending
+		for holder := ident.Incarnation(servers/2 + 1); holder <= servers; holder++ {
+			owned := cluster.Owned{ID: ident.CallID(fmt.Sprint(holder)), Owner: lost, Summary: cluster.CallSummary{Ends: []cluster.End{{Signal: ipOf(holder)}}}}
+			share = append(share, &pending{Bid: Bid{Was: owned, Paced: holder%2 == 0}})
+		}
+		s.claimDelivered(s.lost[lost], share)
+	}
+	loop.Advance(time.Second)
+	return writes, bids
+}
+
+func TestASitesCallsAreClaimedInAFewWritesAsTheirHoldersAnswer(t *testing.T) {
+	const calls, answering = 18 * 18, 18 * time.Millisecond
+	for name, c := range map[string]struct {
+		fixed             bool
+		answersFrom, last time.Duration
+	}{
+		"no address moves":             {true, 0, answering},
+		"the moves go first":           {false, 0, claimAfter},
+		"connections are adopted late": {false, 2*claimAfter + time.Millisecond, 2*claimAfter + time.Millisecond + answering},
+	} {
+		writes, bids := siteLoss(c.fixed, c.answersFrom)
+		if last := slices.Max(writes); bids != calls || len(writes) > 8 || last < c.last || last > c.last+claimEvery {
+			t.Errorf("%s: %d bids in %d writes, the last after %v", name, bids, len(writes), last)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	claimAfter = 40 * time.Millisecond
 	// After claimBy the claims go ahead of all that still waits, which on a starved server takes seconds.
 	claimBy = 250 * time.Millisecond
+	// claimEvery is the least time between a survivor's writes of claims.
+	claimEvery = 5 * time.Millisecond
 	// A lost server's calls are listed again until none is left, in case an adopter dies or plans otherwise.
 	sweepEvery = 100 * time.Millisecond
 	// What is left after strayTime may be filed under an address that is in nobody's share, so the coordinator lists it all.

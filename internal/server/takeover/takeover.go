@@ -73,6 +73,9 @@ type Takeover struct {
 	final map[ident.Incarnation]*ledger.Fenced
 	// undelivered has the calls that wait to be claimed.
 	undelivered map[lostCall]*pending
+	// gathered are the bids that wait for the next write. gathering is set for a moment after each.
+	gathered  []Bid
+	gathering bool
 }
 
 // New returns a Takeover that knows of no loss until NoteFences.

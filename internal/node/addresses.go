@@ -26,7 +26,8 @@ func (in *incarnation) Expect(ip netip.Addr) {
 
 // Hold implements holder.Service.
 func (in *incarnation) Hold(held cluster.Address) {
-	in.registrarLoop.Post(func() { in.registrar.Hold(held) }) // Ahead of the REGISTERs that come with connections.
+	reachable := in.view.Reachable(held.IP)
+	in.registrarLoop.Post(func() { in.registrar.Hold(held, reachable) }) // Ahead of the REGISTERs that come with connections.
 	in.lampLoop.Post(func() { in.lamps.Hold(held) })
 	in.borrower.end(held.IP)
 	_ = in.gate.Keep(held.IP) // openAddress tries again, and reports a failure.
@@ -34,7 +35,7 @@ func (in *incarnation) Hold(held cluster.Address) {
 		in.relay.Expect(held.IP)
 		in.mover.Expect(held.IP, held.Epoch)
 	}
-	if in.view.Reachable(held.IP) {
+	if reachable {
 		if err := in.openAddress(held); err != nil {
 			in.log.Error("an address cannot be served yet", "address", held.IP, "error", err)
 		}

@@ -253,14 +253,15 @@ func (in *incarnation) attract(ip netip.Addr) {
 
 // Hold implements holder.Service.
 func (in *incarnation) Hold(address cluster.Address) {
-	if in.view.Reachable(address.IP) {
+	reachable := in.view.Reachable(address.IP)
+	if reachable {
 		in.held[address.IP] = true
 		put(&in.heldAt, address.IP, in.world.now)
 		delete(in.standingUntil, address.IP)
 		in.world.judge.extended(in)
 		in.announce(address.IP)
 	}
-	in.loop.Post(func() { in.registrar.Hold(address) })
+	in.loop.Post(func() { in.registrar.Hold(address, reachable) })
 	in.toLamps(func(s *lamps.Service) { s.Hold(address) })
 	in.adopt(address.IP)
 }

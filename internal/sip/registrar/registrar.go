@@ -94,6 +94,7 @@ type Registrar struct {
 // holding is one spell of holding an address.
 type holding struct {
 	cluster.Address
+	unreached  bool // No phone can reach it here, so its bindings are only read to be removed in time.
 	released   bool
 	superseded bool // The ledger has refused a write under it, and the log has said so.
 }
@@ -142,17 +143,21 @@ func New(cfg Config) *Registrar {
 
 // Hold starts to serve an address at once, and reads its bindings in the background. For an address that is
 // held already it only notes the revision, under which every write is made.
-func (r *Registrar) Hold(address cluster.Address) {
+func (r *Registrar) Hold(address cluster.Address, reachable bool) {
 	if held := r.holding(address.IP); held != nil && held.Epoch == address.Epoch {
 		held.Address = address
 		return
 	}
 	r.Release(address.IP)
-	held := &holding{Address: address}
+	held := &holding{Address: address, unreached: !reachable}
 	r.addresses = append(r.addresses, held)
 	// The list waits until the ledger refuses the last holder, so that it misses none of that one's bindings.
 	ledger.Submit(r.cfg.Ledger, ledger.Urgent, new(held.epoch()), onLoop(r, func(ledger.Done, error) {
-		r.cfg.Loop.After(inheritDelay, func() { r.readBindings(held, "", r.adopt) })
+		wait := inheritDelay
+		if held.unreached {
+			wait = unreachedDelay
+		}
+		r.cfg.Loop.After(wait, func() { r.readBindings(held, "", r.adopt) })
 	}))
 	if !r.ticking {
 		r.ticking = true

@@ -304,3 +304,25 @@ func TestARefreshThatSpellsItsContactAnewIsTheSameDevice(t *testing.T) {
 	w.register(200, p, "Contact: <sip:100@10.0.0.9;transport=UDP;a=1;ob>")
 	w.wantFlows(p.Flow)
 }
+
+func TestBindingsThatNoPhoneCanReachLeaveTheLedgerToTheTakeoverAndStillExpire(t *testing.T) {
+	w := newWorld(t)
+	for i := range 1200 {
+		p := phoneAt(x, uint16(4000+i))
+		p.Extension = strconv.Itoa(100 + i)
+		w.register(200, p, "Contact: <sip:"+p.Extension+"@10.0.0.9>;expires=60")
+	}
+	w.holders[x].Release(x)
+	w.unreachable, w.pages = true, 0
+	w.takeOver(x)
+	if w.Advance(5 * time.Second); w.pages > 0 {
+		t.Errorf("%d pages were read during the takeover", w.pages)
+	}
+	if w.Advance(200 * time.Millisecond); w.pages != 1 {
+		t.Errorf("%d pages were read at once", w.pages)
+	}
+	w.Advance(75 * time.Second)
+	if left := ledger.Inspect(w.State, &ledger.Count{}).Bindings[x]; left > 0 {
+		t.Errorf("%d bindings are left", left)
+	}
+}

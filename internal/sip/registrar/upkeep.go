@@ -15,7 +15,10 @@ import (
 const (
 	// inheritDelay lets a takeover's claims have the store first. Calls find bindings without their holder.
 	inheritDelay = 100 * time.Millisecond
-	pageSize     = 500
+	// A lost site's fixed addresses have several times as many bytes in bindings as in calls, and no phone waits for those.
+	// So they are read after the re-INVITEs, with a pause after each page.
+	unreachedDelay, unreachedPause = 5 * time.Second, 250 * time.Millisecond
+	pageSize                       = 500
 
 	// The sweep visits every entry once in sweepParts ticks.
 	sweepTick  = 250 * time.Millisecond
@@ -50,8 +53,12 @@ func (r *Registrar) readBindings(held *holding, after string, each func(Binding)
 				each(binding)
 			}
 		}
-		if page.More {
-			r.readBindings(held, page.Phones[len(page.Phones)-1].Path, each)
+		next := func() { r.readBindings(held, page.Phones[len(page.Phones)-1].Path, each) }
+		switch {
+		case page.More && held.unreached:
+			r.cfg.Loop.After(unreachedPause, next)
+		case page.More:
+			next()
 		}
 	}))
 }

@@ -66,6 +66,8 @@ type world struct {
 	forgotten       []sip.Flow
 	resets          map[sip.Flow]sip.Sequence
 	keptAlive       map[string]int
+	unreachable     bool // The next address that is taken over cannot be drawn.
+	pages           int
 	silent          bool // No phone answers keep-alives.
 }
 
@@ -104,7 +106,7 @@ func (w *world) takeOver(ip netip.Addr) {
 		Seated: func(b registrar.Binding) { w.seated = b.Extension },
 		Send:   func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	})
-	w.holders[ip].Hold(address)
+	w.holders[ip].Hold(address, !w.unreachable)
 }
 
 func (w *world) Propose(ctx context.Context, batch []byte, urgent bool, done func([]byte, error)) {
@@ -120,6 +122,9 @@ func (w *world) Read(ctx context.Context, batch []byte, urgent bool, done func([
 	for _, query := range ledger.Queries(batch) {
 		if _, one := query.(*ledger.GetPhone); one {
 			w.reads++
+		}
+		if _, page := query.(*ledger.ListPhones); page {
+			w.pages++
 		}
 	}
 	w.later(func() { w.Log.Read(ctx, batch, urgent, done) })

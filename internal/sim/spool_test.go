@@ -288,3 +288,29 @@ func TestAnUnsavedCallsEventsOutliveItsServer(t *testing.T) {
 		s.expectOneRecord()
 	})
 }
+
+// The heir takes a copy of the INVITE for a new call, and claims the true one while the copy's admission waits.
+func TestAnHeirThatHasBegunAnEmergencyCallAnewStillSavesIt(t *testing.T) {
+	const save = time.Second
+	tellEach(t, Plan{Office: true}, []time.Duration{600 * time.Millisecond, 900 * time.Millisecond}, func(s *stage, stall time.Duration) {
+		w := s.world
+		s.slowDisks(save)
+		caller := s.dial(s.bob, emergency)
+		w.store.spoil = func(_ []any, apply func(bool) []byte) []byte {
+			result := apply(true)
+			if len(w.store.liveCalls()) > 0 {
+				w.store.spoil, w.store.ledgerStalled = nil, w.now+stall
+				w.faults.strike(Fault{Kind: Crash}, s.runner().node)
+			}
+			return result
+		}
+		service := s.mustRing(caller, s.carrier)
+		s.pause(4 * save)
+		s.answerHelp(caller, service)
+		s.pause(4 * save)
+		s.endHelp(caller, service)
+		if record := s.record(); record.Takeovers != 1 {
+			s.broken("it was taken over %d times", record.Takeovers)
+		}
+	})
+}

@@ -146,9 +146,12 @@ func (k *Keeper) Claim(claims []callstore.Claim, done func([]callstore.Claimed, 
 		}
 	}
 	k.Store.Claim(claims, func(outcomes []callstore.Claimed, err error) {
-		for _, i := range slices.Sorted(maps.Keys(copies)) {
-			if outcomes[i].Won {
-				k.replace(&outcomes[i], copies[i], claims[i].Owned)
+		for i, claim := range claims {
+			if !outcomes[i].Won {
+				continue
+			}
+			if k.voidLine(claim.Was.ID); copies[i] != nil {
+				k.replace(&outcomes[i], copies[i], claim.Owned)
 			}
 		}
 		done(outcomes, err)
@@ -166,7 +169,7 @@ func (k *Keeper) replace(outcome *callstore.Claimed, c *kept, owned cluster.Owne
 	}
 	if write.Done || write.Record != nil || write.Notes != nil {
 		l := k.line(owned.ID, outcome.Version)
-		l.queue, outcome.Version = append(l.queue, &request{writes: []callstore.Write{write}}), callstore.Spooled
+		l.queue, outcome.Version = append(l.queue, &request{writes: []callstore.Write{write}, lines: []*line{l}}), callstore.Spooled
 		k.goAhead(l)
 		k.send(l.queue[0])
 	}

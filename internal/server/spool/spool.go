@@ -54,13 +54,16 @@ type line struct {
 	version callstore.Version // The ledger's.
 	queue   []*request        // Only the first is ever sent.
 	// ahead is set from the first copy until the ledger has every write. unheard says that no server has answered the last copy.
-	ahead, unheard       bool
+	ahead, unheard bool
+	// void says that the call has been claimed, and so its writes were of a repeated INVITE. The ledger refuses them.
+	void                 bool
 	forLedger, forKeeper loop.Timer
 }
 
 // request is one Save. That of a join is in two lines.
 type request struct {
 	writes []callstore.Write
+	lines  []*line                        // One for each.
 	done   func([]callstore.Saved, error) // Nil once the Spool has answered it.
 	sent   bool
 	copied uint64 // The number of the first copy that had it; 0 if none has.
@@ -106,9 +109,9 @@ func (s *Spool) Save(writes []callstore.Write, done func([]callstore.Saved, erro
 			w.Behind = nil // The line keeps the order.
 		}
 		l := s.line(w.Owned.ID, w.Was)
-		l.queue = append(l.queue, r)
+		l.queue, r.lines = append(l.queue, r), append(r.lines, l)
 	}
-	if l := s.lines[writes[0].Owned.ID]; l.ahead {
+	if l := r.lines[0]; l.ahead {
 		s.goAhead(l)
 	}
 	s.send(r)
@@ -124,13 +127,12 @@ func (s *Spool) line(id ident.CallID, version callstore.Version) *line {
 
 // send does nothing unless the request is the first in each of its lines.
 func (s *Spool) send(r *request) {
-	if r.sent || slices.ContainsFunc(r.writes, func(w callstore.Write) bool { return s.lines[w.Owned.ID].queue[0] != r }) {
+	if r.sent || slices.ContainsFunc(r.lines, func(l *line) bool { return l.queue[0] != r }) {
 		return
 	}
 	r.sent = true
-	for i := range r.writes {
-		l := s.lines[r.writes[i].Owned.ID]
-		if r.writes[i].Was = l.version; !l.ahead && r.writes[i].Help && !l.forLedger.Running() {
+	for i, l := range r.lines {
+		if r.writes[i].Was = l.version; !l.ahead && !l.void && r.writes[i].Help && !l.forLedger.Running() {
 			s.wait(l)
 		}
 	}
@@ -232,7 +234,7 @@ func spooled(w callstore.Write) callstore.Saved {
 func (s *Spool) answered(r *request, saves []callstore.Saved, err error) {
 	var next []*request
 	for i, w := range r.writes {
-		l := s.lines[w.Owned.ID]
+		l := r.lines[i]
 		l.forLedger.Stop()
 		if l.queue = l.queue[1:]; err == nil {
 			l.version = saves[i].Version
@@ -241,14 +243,10 @@ func (s *Spool) answered(r *request, saves []callstore.Saved, err error) {
 			next = append(next, l.queue[0])
 			continue
 		}
-		if r.done != nil || w.Done || err != nil {
+		if !l.void && (r.done != nil || w.Done || err != nil) {
 			delete(s.lines, l.id)
 		}
-		if l.ahead {
-			l.ahead, l.unheard = false, false
-			l.forKeeper.Stop()
-			s.share(l.id)
-		}
+		s.withdraw(l)
 	}
 	for _, r := range next {
 		s.send(r)
@@ -256,10 +254,30 @@ func (s *Spool) answered(r *request, saves []callstore.Saved, err error) {
 	switch {
 	case r.done != nil:
 		r.done(saves, err)
+	case r.lines[0].void:
 	case err != nil:
 		s.cfg.Refused(r.writes[0].Owned.ID, err)
 	default:
 		s.cfg.Stored(r.writes[0], saves[0])
+	}
+}
+
+// withdraw takes back the line's copies, if it has any.
+func (s *Spool) withdraw(l *line) {
+	if l.ahead {
+		l.ahead, l.unheard = false, false
+		l.forKeeper.Stop()
+		s.share(l.id)
+	}
+}
+
+// voidLine keeps the writes of a call that has been claimed out of any line from before, which has another version.
+func (s *Spool) voidLine(id ident.CallID) {
+	if l := s.lines[id]; l != nil {
+		delete(s.lines, id)
+		l.void = true
+		l.forLedger.Stop()
+		s.withdraw(l)
 	}
 }
 

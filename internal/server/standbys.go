@@ -69,6 +69,13 @@ func (c copiedConnections) HeldUpSince(flow sip.Flow, callID string, at time.Tim
 	return c.connections.HeldUpSince(flow, callID, at)
 }
 
+func (c copiedConnections) Count(ip netip.Addr) int {
+	if c.connections == nil {
+		return 0
+	}
+	return c.connections.Count(ip)
+}
+
 func (c copiedConnections) Leave(ip netip.Addr, done func()) {
 	leave := func() { c.server.copies.Leave(ip, done) }
 	if c.connections == nil || c.server.env.View.Leaving(ip) { // Connections that no heir can adopt stay, to be reset.

@@ -22,6 +22,8 @@ func (in *incarnation) movingConnections() holder.Connections {
 
 func (mover) Movable(sip.Flow) bool { return true }
 
+func (m mover) Count(netip.Addr) int { return m.in.world.plan.Connections }
+
 // HeldUpSince is zero, since only a server's fault stalls a simulated connection.
 func (mover) HeldUpSince(sip.Flow, string, time.Time) time.Time { return time.Time{} }
 

@@ -50,6 +50,8 @@ type Plan struct {
 	Hasty bool
 	// Moving has connections move with their address in a drain, as TLS does between real servers.
 	Moving bool
+	// Connections is how many each address is said to have, which paces a drain.
+	Connections int
 	// Reticent parties often mute for a while, and some of them ignore OPTIONS.
 	Reticent bool
 	// Office adds feature servers and lamps, for OfficeStories.

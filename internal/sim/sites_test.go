@@ -167,6 +167,21 @@ func TestASiteThatIsDrainedInACutIsTakenOverWhenItStops(t *testing.T) {
 	})
 }
 
+func TestADrainGivesItsHeirsOneAddressOfManyConnectionsAtATime(t *testing.T) {
+	tellIn(t, Plan{Sites: 2, SiteRTT: siteRTT, Moving: true, Connections: 4000}, func(s *stage) {
+		a, b := s.call(s.alice, bob, s.bob)
+		s.pause(2 * steadyAfter)
+		leaver := s.nodeOf(a)
+		leaver.current.server.Drain()
+		s.talkFor(5*time.Second, 200*time.Millisecond, a, b)
+		first, second := s.world.moves[leaver.own[0].IP], s.world.moves[leaver.own[1].IP]
+		if rest := (first[0] - second[0]).Abs(); rest < 4*time.Second/3 || !leaver.current.server.Drain() { // It has three heirs.
+			s.broken("its addresses left %v apart, or it is not empty", rest)
+		}
+		s.hangUp(b, a)
+	})
+}
+
 // Neither site can take the other's addresses, but both reach the servers of a third.
 func TestAudioGoesRoundACutBetweenSitesWithSubnetsOfTheirOwn(t *testing.T) {
 	tellIn(t, Plan{Sites: 3, SiteRTT: 70 * time.Millisecond, Routed: true}, func(s *stage) {

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/server/holder"
 	"stayline/internal/server/part"
 )
 
@@ -23,6 +24,9 @@ const (
 	wakeTime = time.Second
 	// roundTime is how long servers beyond a cut may take to be connected by another way.
 	roundTime = 8 * time.Second
+	// Heirs adopt a connection in each adoptTime, which takes about a third of a core from each. That pace gives way
+	// to having moved every address within pacedTime of the drain's start.
+	adoptTime, pacedTime = time.Millisecond, 18 * time.Second
 )
 
 // Calls are the calls that the server owns.
@@ -36,6 +40,7 @@ type Calls interface {
 type Addresses interface {
 	MoveOne(heirOf func(cluster.Address) ident.Incarnation, ready func(netip.Addr) bool) bool
 	Lull(ip netip.Addr) bool
+	LastLeft() holder.Left
 }
 
 // Drain does nothing until the view shows the server as draining.
@@ -45,6 +50,7 @@ type Drain struct {
 	addresses  Addresses
 	emptySince time.Time
 	begunAt    time.Time
+	since      time.Time // Of the first step, since the view last showed the server as draining.
 }
 
 // New returns the Drain of a server's calls and addresses.
@@ -83,9 +89,10 @@ func (d *Drain) alone() bool {
 // Step hands over the next calls, or the next address. It is called only while the lease holds.
 func (d *Drain) Step() {
 	if !d.Draining() || d.alone() {
+		d.since = time.Time{}
 		return
 	}
-	if !d.calls.Empty() || d.emptySince.IsZero() {
+	if d.since = cmp.Or(d.since, d.Now()); !d.calls.Empty() || d.emptySince.IsZero() {
 		d.calls.HandOver(batch)
 		// The calls of a server that is cut off are silent until its addresses have gone, so those wait for nothing.
 		// Nor do floating ones wait for an end that is out of reach.
@@ -94,6 +101,29 @@ func (d *Drain) Step() {
 		}
 	}
 	d.addresses.MoveOne(func(address cluster.Address) ident.Incarnation { return d.Plan.Holder(address.IP) }, func(ip netip.Addr) bool {
-		return d.addresses.Lull(ip) && (!d.View.Leaving(ip) || d.Now().Sub(d.emptySince) > leaveTime)
+		return d.addresses.Lull(ip) && (!d.View.Leaving(ip) || d.Now().Sub(d.emptySince) > leaveTime) && !d.rests()
 	})
+}
+
+// rests reports whether the heirs are still adopting the last address's connections, beside those of the other servers that drain.
+// Nobody waits for a drain, but calls do for an heir that is given too much at once. One that is short of its ends has no time for that.
+func (d *Drain) rests() bool {
+	if d.View.Servers[d.Self].Standing > cluster.Steady {
+		return false
+	}
+	held, heirs := map[ident.Incarnation]int{}, 0
+	for _, address := range d.View.Addresses {
+		if d.View.Servers[address.Holder].Draining {
+			held[address.Holder]++
+		}
+	}
+	for _, server := range d.View.Servers {
+		if server.Relieves() {
+			heirs++
+		}
+	}
+	last := d.addresses.LastLeft()
+	rest := adoptTime * time.Duration(last.Connections*len(held)) / time.Duration(max(1, heirs))
+	spare := d.since.Add(pacedTime).Sub(last.At) / time.Duration(max(1, held[d.Self]))
+	return d.Now().Sub(last.At) < min(rest, spare)
 }

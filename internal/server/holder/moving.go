@@ -19,6 +19,8 @@ type Connections interface {
 	Movable(flow sip.Flow) bool
 	// HeldUpSince returns the start of a stall in which a message of the given dialog and arrival may have waited, or zero.
 	HeldUpSince(flow sip.Flow, callID string, at time.Time) time.Time
+	// Count returns how many an address has.
+	Count(ip netip.Addr) int
 	// Leave calls done, on any goroutine, once any heir would find the last marks of the address's connections.
 	Leave(ip netip.Addr, done func())
 }
@@ -32,6 +34,7 @@ type Mover struct {
 	invitations *Invitations
 
 	departures map[netip.Addr]*departure
+	lastLeft   Left
 	sentHomeAt time.Time
 	flaps      *Flaps
 	// wereCutOff are the nodes whose ends fell silent, and that have not been steady since.
@@ -42,9 +45,19 @@ type Mover struct {
 }
 
 type departure struct {
-	ip   netip.Addr
-	heir ident.Incarnation
+	ip          netip.Addr
+	heir        ident.Incarnation
+	connections int
 }
+
+// Left is when an address left, and with how many connections for its heir to adopt.
+type Left struct {
+	At          time.Time
+	Connections int
+}
+
+// LastLeft is zero until an address has left with its connections.
+func (m *Mover) LastLeft() Left { return m.lastLeft }
 
 // NewMover returns the Mover of the given addresses. Where there are no sockets, connections is nil.
 func NewMover(addresses *Addresses, connections Connections, flaps *Flaps) *Mover {
@@ -124,7 +137,7 @@ func (m *Mover) handAddress(address cluster.Address, heir ident.Incarnation) {
 		return
 	}
 	m.addresses.beginHandover(address.IP)
-	d := &departure{ip: address.IP, heir: heir}
+	d := &departure{ip: address.IP, heir: heir, connections: m.connections.Count(address.IP)}
 	m.departures[d.ip] = d
 	m.connections.Leave(d.ip, func() { m.Loop.Post(func() { m.depart(d) }) })
 }
@@ -144,6 +157,7 @@ func (m *Mover) depart(d *departure) {
 	if m.departures[d.ip] != d {
 		return
 	}
+	m.lastLeft = Left{m.Now(), d.connections}
 	if delete(m.departures, d.ip); !m.View.Live(d.heir) {
 		d.heir = m.Plan.Holder(d.ip)
 	}

@@ -58,6 +58,7 @@ func (m *mover) Confirm(cluster.Address)                           {}
 func (m *mover) Release(netip.Addr, ident.Incarnation)             {}
 func (m *mover) HeldUpSince(sip.Flow, string, time.Time) time.Time { return time.Time{} }
 
+func (m *mover) Count(netip.Addr) int            { return 7 }
 func (m *mover) Movable(sip.Flow) bool           { return true }
 func (m *mover) Leave(_ netip.Addr, done func()) { m.left = done }
 

@@ -26,6 +26,17 @@ func (t *Transport) Movable(flow sip.Flow) bool {
 	return c == nil || c.movable()
 }
 
+// Count returns how many connections an address has.
+func (t *Transport) Count(ip netip.Addr) int {
+	s := t.site(ip)
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.streams)
+}
+
 // Leave ends the use of an address's connections, and calls done once the backups have the last mark of each. The heir
 // adopts them as after a crash. The address takes no new connection, and must be released.
 func (t *Transport) Leave(ip netip.Addr, done func()) {

@@ -302,3 +302,39 @@ func TestALastHolderReportsItsEndsLastPacketButNoStopAfterItsRelease(t *testing.
 		return r.Began >= media.StoppedAfter && r.Quiet == 0 && r.Parting
 	})
 }
+
+// One holder has never had the stream, and then gets what has waited on another way for longer than any burst.
+func TestAHolderDeliversNothingThatTheOtherSaysItHasOvertaken(t *testing.T) {
+	for name, lateAtHeir := range map[string]bool{"the heir": true, "the last holder": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const held, late = 5, 11
+			f := newFarSites(t)
+			f.a, f.b = connect(f.end(f.old[0], 103), f.end(f.old[0], 104))
+			f.old[0].Release(f.old[0].ip, f.heirs[0].config.Incarnation)
+			f.change(move(f.old[0].ip, f.heirs[0], true))
+			check(t, f.heirs[0].Hold(f.old[0].ip))
+			f.a.reopenAt(f.heirs[0])
+			f.b.reopenAt(f.heirs[0])
+			slow, quick := f.old[0], f.heirs[0]
+			if lateAtHeir {
+				slow, quick = quick, slow
+			}
+			var waiting []link.Entry
+			for range held {
+				waiting = append(waiting, link.Entry{Kind: link.Arrival, From: f.a.at(), To: f.a.spec.Anchor, Data: f.a.next()})
+			}
+			f.entrance = quick
+			f.talk(late * packetTime)
+			for _, old := range waiting {
+				f.entrance = slow
+				f.enter(old)
+				f.entrance = quick
+				f.talk(packetTime)
+			}
+			if len(f.heard) != late+held || !slices.IsSorted(f.heard) {
+				t.Errorf("the end got %v", f.heard)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"encoding/binary"
 	"time"
 
 	"stayline/internal/media/packet"
@@ -16,6 +17,10 @@ const (
 	// The other holder in a far move may have delivered overtakenBy later packets once one is sharedLag behind its stream's timestamps.
 	// Lateness that outlasts burstTime is no backlog, but a longer way.
 	sharedLag, burstTime = 150 * time.Millisecond, 40 * time.Millisecond
+	// newestSize is that of the packet's SSRC, timestamp and sequence number, as one holder tells them to the other.
+	newestSize = 10
+	// unheardOf is how many more the other may have delivered since, in a request's interval and on its way.
+	unheardOf = 3
 )
 
 // order is the newest RTP packet that an anchor has delivered. A stream can reach an anchor by two ways
@@ -31,6 +36,26 @@ type order struct {
 	sharedUntil time.Duration
 	lag         time.Duration
 	lateAt      time.Duration // When the present run of late packets began; 0 for none.
+	others      bool          // The other holder delivered it.
+}
+
+// appendNewest adds nothing for a stream that has stopped, or that only the other holder delivers.
+func (o *order) appendNewest(b []byte, now time.Duration) []byte {
+	if o.at == 0 || o.others || now-o.at > staleAfter {
+		return b
+	}
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, o.ssrc), o.timestamp), o.sequence)
+}
+
+// follow takes the newest packet that the other holder has delivered, if that has said.
+func (o *order) follow(newest []byte, now time.Duration) {
+	if len(newest) < newestSize {
+		return
+	}
+	ssrc, sequence := binary.BigEndian.Uint32(newest), binary.BigEndian.Uint16(newest[8:])
+	if o.at == 0 || ssrc == o.ssrc && int16(sequence-o.sequence) > 0 {
+		o.ssrc, o.timestamp, o.sequence, o.at, o.lag, o.others = ssrc, binary.BigEndian.Uint32(newest[4:]), sequence, now, 0, true
+	}
 }
 
 // take reports whether the worker may deliver, which it may not while another has yet to send what it delivered.
@@ -62,8 +87,8 @@ func (o *order) overtaken(p packet.RTP, clockRate uint32, now time.Duration) boo
 // admits reports whether the packet should be delivered.
 func (o *order) admits(p packet.RTP, now time.Duration) bool {
 	if behind := int16(o.sequence - p.Sequence()); behind > 0 && o.at != 0 && p.SSRC() == o.ssrc && now-o.at < restartAfter {
-		return behind < overtakenBy
+		return behind < overtakenBy-unheardOf || behind < overtakenBy && !o.others
 	}
-	o.ssrc, o.timestamp, o.sequence, o.at = p.SSRC(), p.Timestamp(), p.Sequence(), now
+	o.ssrc, o.timestamp, o.sequence, o.at, o.others = p.SSRC(), p.Timestamp(), p.Sequence(), now, false
 	return true
 }

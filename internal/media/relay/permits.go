@@ -9,6 +9,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/priority"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"
@@ -18,7 +19,8 @@ import (
 // anchors. So the last holder keeps asking the heir for a permit for each anchor, and relays at once while it has one.
 // The heir gives it while it has had no order for the anchor, or only the same as the last holder's, and has not found the end elsewhere.
 
-// A request, and the permit that repeats it, hold the last holder's incarnation and the time at which it asked.
+// A request, and the permit that repeats it, hold the last holder's incarnation and the time at which it asked. Each may
+// go on with the newest packet that its sender has delivered, so that neither delivers what the other has overtaken.
 const permitSize = 16
 
 // permit is an anchor's part in that.
@@ -71,10 +73,9 @@ func (r *Relay) noteOrder(a *anchor) {
 // permitted reports whether the last holder may relay for the port without an offer.
 func (w *worker) permitted(e *link.Entry) bool {
 	a := w.relay.anchorAt(e.To)
-	if a == nil {
+	if a == nil || !priority.TrySeize(&a.mu) {
 		return false
 	}
-	a.mu.Lock()
 	defer a.mu.Unlock()
 	return w.now < a.permit.until && (e.Kind == link.Arrival || a.found()) // Its end's packets may all be going to the heir.
 }
@@ -99,8 +100,10 @@ func (w *worker) requestPermits() {
 		}
 		heir := w.routes.heir(p)
 		for a := range w.relay.anchors.On(ip) {
-			a.mu.Lock()
-			request := link.Entry{Kind: link.Request, To: a.at, From: a.at, Call: a.permit.digest, Epoch: a.orders.epoch, Data: data}
+			if !priority.TrySeize(&a.mu) { // The next round asks for it.
+				continue
+			}
+			request := link.Entry{Kind: link.Request, To: a.at, From: a.at, Call: a.permit.digest, Epoch: a.orders.epoch, Data: a.order.appendNewest(data, w.now)}
 			a.mu.Unlock()
 			if request.Call != 0 && heir.Incarnation != 0 {
 				w.toServer(heir, &request)
@@ -123,18 +126,21 @@ func (w *worker) answerRequest(e *link.Entry) {
 	if from.Incarnation == 0 || p == nil {
 		return
 	}
-	if whole := e.To.Port() == 0; whole && p.awaits(e) || !whole && (!p.held || w.relay.anchors.Get(e.To).permits(e, p, w.now+w.routes.permitTime)) {
+	if whole := e.To.Port() == 0; whole && p.awaits(e) || !whole && (!p.held || w.relay.anchors.Get(e.To).permits(e, p, w)) {
 		e.Kind = link.Permit
 		w.toServer(from, e)
 	}
 }
 
-// permits is for the heir's anchor, which may be nil.
-func (a *anchor) permits(request *link.Entry, p *place, until time.Duration) bool {
-	if a == nil {
+// permits is for the heir's anchor, which may be nil. It makes the request's data the permit's.
+func (a *anchor) permits(request *link.Entry, p *place, w *worker) bool {
+	newest := request.Data[permitSize:]
+	if request.Data = append(w.plain[:0], request.Data[:permitSize]...); a == nil {
 		return true
 	}
-	a.mu.Lock()
+	if !priority.TrySeize(&a.mu) {
+		return false
+	}
 	defer a.mu.Unlock()
 	if a.state != installed {
 		return a.state != resting
@@ -142,8 +148,9 @@ func (a *anchor) permits(request *link.Entry, p *place, until time.Duration) boo
 	same := p.handover.shared && a.permit.digest == request.Call && !older(request.Epoch, a.orders.epoch, a.orders.planned) &&
 		a.latch.Target(packet.IsRTP) == a.permit.inherited
 	if same {
-		a.permit.givenUntil = until
+		a.permit.givenUntil, request.Data = w.now+w.routes.permitTime, a.order.appendNewest(request.Data, w.now)
 	}
+	a.order.follow(newest, w.now)
 	return same
 }
 
@@ -155,9 +162,9 @@ func (w *worker) takePermit(e *link.Entry) {
 	askedAt := time.Duration(binary.BigEndian.Uint64(e.Data[8:]))
 	if e.To.Port() == 0 {
 		w.routes.place(e.To.Addr()).affirm(e, askedAt)
-	} else if a := w.relay.anchors.Get(e.To); a != nil {
-		a.mu.Lock()
+	} else if a := w.relay.anchors.Get(e.To); a != nil && priority.TrySeize(&a.mu) {
 		defer a.mu.Unlock()
 		a.permit.until = max(a.permit.until, askedAt+w.routes.permitTime)
+		a.order.follow(e.Data[permitSize:], w.now)
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // A takeover allocates much in a moment. Left to itself, the runtime would start a collection just then, and make whoever
-// allocates help with it, the audio's threads included. So the node starts its collections itself, never soon after a fence or
-// a move, and keeps the runtime's own limit a reserve further off.
+// allocates help with it, the audio's threads included. So the node starts its collections itself, never soon after a
+// fence, and keeps the runtime's own limit a reserve further off.
 const (
 	weighEvery = 50 * time.Millisecond
 	paceEvery  = 2 * time.Second
@@ -73,29 +73,36 @@ func (n *node) paceCollector(ctx context.Context) error {
 
 // stopTheWorld runs work for which a server's audio waits, and so would wait for each thread that a busy machine leaves without a core.
 func (n *node) stopTheWorld(work func()) {
-	if n.cfg.Server {
-		priority.EscortAll(work)
+	if running := n.running.Load(); running != nil {
+		priority.EscortAll(func() { running.relay.AllHands(work) })
 	} else {
 		work()
 	}
 }
 
 func (c *collector) isCalm(view *cluster.View, now time.Time) bool {
-	if changes := changesIn(view); changes != c.changes {
-		c.changes, c.calmAt = changes, now.Add(putOff+rand.N(putOff))
+	changes := changesIn(view)
+	if changes > c.changes {
+		c.calmAt = now.Add(putOff + rand.N(putOff))
 	}
+	c.changes = changes
 	return !now.Before(c.calmAt)
 }
 
-func (c *collector) isDue(h heap, calm bool) bool { return calm && h.garbage > c.room(h) }
+// isDue does not wait for calm until the runtime's limit is near, since nothing would escort the runtime's own collection.
+func (c *collector) isDue(h heap, calm bool) bool {
+	return calm && h.garbage > c.room(h) || h.garbage > c.room(h)+reserve/2
+}
 
-// changesIn returns a number that changes with each fence and each move of an address.
+// changesIn returns a number that rises with each fence, and each move of an address that was not planned.
 func changesIn(view *cluster.View) (changes int) {
 	if view == nil {
 		return 0
 	}
 	for _, address := range view.Addresses {
-		changes += int(address.Epoch) - 1
+		if !address.Planned {
+			changes += int(address.Epoch) - 1
+		}
 	}
 	for _, server := range view.Servers {
 		if server.Fenced {

@@ -60,3 +60,26 @@ func TestAHeapThatGrowsWithoutCalmStaysBounded(t *testing.T) {
 		t.Errorf("it may grow by %d%%", c.percent)
 	}
 }
+
+// A site's drain, and its addresses' way home, move one in every second for half a minute.
+func TestPlannedMovesPutNoCollectionOff(t *testing.T) {
+	ip := netip.MustParseAddr("192.0.2.1")
+	view := &cluster.View{Addresses: map[netip.Addr]cluster.Address{ip: {Epoch: 2}}}
+	var c collector
+	c.isCalm(view, time.Now().Add(-2*putOff))
+	for epoch := range ident.Epoch(3) {
+		if view.Addresses[ip] = (cluster.Address{Epoch: 3 + epoch, Planned: true}); !c.isCalm(view, time.Now()) {
+			t.Errorf("move %d puts it off", epoch+1)
+		}
+	}
+}
+
+func TestACollectionThatIsPutOffComesBeforeTheRuntimesOwn(t *testing.T) {
+	const runtimesTrigger = 0.7 // The least share of its limit at which the runtime begins.
+	var c collector
+	h := heap{live: 120 << 20}
+	c.adjust(h, true)
+	if h.garbage = int(runtimesTrigger * float64(c.percent*h.live/100)); !c.isDue(h, false) {
+		t.Errorf("none is due with %d MiB of garbage", h.garbage>>20)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/priority"
 	"stayline/internal/media/engine"
 )
 
@@ -109,7 +110,7 @@ func (r *Receiver) unseal(b []byte) []byte {
 }
 
 func (l *Link) cipherFrom(sender ident.Incarnation) cipher.AEAD {
-	l.mu.Lock()
+	priority.Seize(&l.mu)
 	from := l.origins[sender]
 	l.mu.Unlock()
 	if from != nil {
@@ -120,7 +121,7 @@ func (l *Link) cipherFrom(sender ident.Incarnation) cipher.AEAD {
 
 // isNew notes an authentic bundle, and reports whether this is its first coming.
 func (r *Receiver) isNew(sender ident.Incarnation, aead cipher.AEAD, stream uint32, counter uint64) bool {
-	r.link.mu.Lock()
+	priority.Seize(&r.link.mu)
 	defer r.link.mu.Unlock()
 	from := r.link.origins[sender]
 	if from == nil {

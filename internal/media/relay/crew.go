@@ -41,7 +41,7 @@ func newCrew(r *Relay) *crew {
 	for i, from := range r.link.Receivers(fenced) {
 		c.lanes = append(c.lanes, bundles(from))
 		t := &thread{worker: newWorker(r), number: i, wake: make(chan struct{}, 1)}
-		t.escort.Level = i >= c.raised
+		t.escort.Level, t.parks = i >= c.raised, true
 		c.threads = append(c.threads, t)
 	}
 	for _, from := range r.engine.Lanes() {
@@ -139,6 +139,18 @@ func (c *crew) resize(t *thread, active int, load load) {
 func (c *crew) brace() {
 	if now, active := c.relay.now(), int(c.active.Load()); now > time.Duration(c.braced.Swap(int64(now+calmTime))) {
 		c.enlist(active, 2*active)
+	}
+}
+
+// AllHands has every audio thread at work during a collection. Each then keeps a processor, which the collector would fill
+// with one more thread that competes with the audio's for a core.
+func (r *Relay) AllHands(collect func()) {
+	c := r.crew
+	before := int(c.active.Load())
+	all := max(before, min(len(c.threads), c.raised))
+	c.enlist(before, all)
+	if collect(); r.now() > time.Duration(c.braced.Load()) {
+		c.enlist(all, before)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"stayline/internal/base/panics"
+	"stayline/internal/base/priority"
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"
 )
@@ -98,14 +99,18 @@ type outcome uint8
 const (
 	dropped   outcome = iota
 	early             // The anchor may yet be told what to do with it.
-	gathering         // It may be part of a backlog, or overtake what another worker has yet to send.
+	gathering         // It may be part of a backlog, or overtake what another worker has yet to send, or its anchor is busy.
 	accepted          // It is now Audio for the anchor's peer.
 	delivered         // It is ready for the anchor's end, in worker.out.
 )
 
 // visit shows a packet to the anchor that it is for.
 func (w *worker) visit(a *anchor, e *link.Entry) outcome {
-	a.mu.Lock()
+	if !w.parks {
+		priority.Seize(&a.mu)
+	} else if !priority.TrySeize(&a.mu) { // Only its own packets wait for a thread that has the lock and no core.
+		return gathering
+	}
 	defer a.mu.Unlock()
 	news := a.news()
 	result := dropped

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -146,5 +147,37 @@ func TestAStreamWaitsForTheWorkerThatHoldsItsLastPacket(t *testing.T) {
 		if data, _ := b.receive(time.Second); data == nil || packet.RTP(data).Sequence() != want {
 			t.Fatalf("got %.4x where packet %#x was due", data, want)
 		}
+	}
+}
+
+func TestAnAnchorWhoseLockIsHeldDelaysOnlyItsOwnPackets(t *testing.T) {
+	s := newSteppedSite(t)
+	srv := s.server()
+	a, b := s.call(srv, srv)
+	c, d := connect(s.end(srv, 103), s.end(srv, 104))
+	s.clock.carries(a, b)
+	held := &srv.anchors.Get(a.spec.Anchor).mu
+	held.Lock()
+	release := sync.OnceFunc(held.Unlock)
+	defer release()
+	first, second := a.speak(), a.speak()
+	s.clock.carries(c, d)
+	release()
+	s.clock.hears(b, first)
+	s.clock.hears(b, second)
+}
+
+func TestEveryAudioThreadWorksDuringACollectionAndNoLonger(t *testing.T) {
+	s := newSteppedSite(t)
+	srv := s.server()
+	a, b := s.call(srv, srv)
+	srv.AllHands(func() {
+		if active, all := int(srv.crew.active.Load()), min(len(srv.crew.threads), srv.crew.raised); active != all {
+			t.Errorf("%d of %d threads work", active, all)
+		}
+		s.clock.carries(a, b)
+	})
+	if s.clock.carries(a, b); srv.crew.active.Load() != 1 {
+		t.Errorf("%d threads work afterwards", srv.crew.active.Load())
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
+	"stayline/internal/base/priority"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
@@ -146,7 +147,7 @@ func (w *worker) takeNote(e *link.Entry) {
 		w.relay.witness.Keep(note, w.now)
 	}
 	if a := w.relay.anchors.Get(e.To); a != nil {
-		a.mu.Lock()
+		priority.Seize(&a.mu)
 		defer a.mu.Unlock()
 		if a.srtp != nil && a.srtp.name == note.End {
 			if a.catchUp(note); !note.Sample {
@@ -188,7 +189,7 @@ func (w *worker) sendQueries() {
 	for {
 		select {
 		case a := <-w.relay.queries:
-			a.mu.Lock()
+			priority.Seize(&a.mu)
 			a.unsureUntil = min(a.unsureUntil, w.now+answerTime)
 			data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.note[:0], uint64(w.routes.self)), uint64(a.keying.name))
 			a.mu.Unlock()

@@ -33,6 +33,7 @@ type worker struct {
 	ends    engine.Sender
 	servers *link.Sender
 	escort  priority.Escort
+	parks   bool // It serves lanes, where a packet can wait.
 
 	began   time.Duration
 	flushed time.Duration // The senders hold nothing from before it.
@@ -193,7 +194,7 @@ func (w *worker) salvage(e *link.Entry) {
 }
 
 func (w *worker) visitLate(a *anchor, e *link.Entry) {
-	a.mu.Lock()
+	priority.Seize(&a.mu)
 	defer a.mu.Unlock()
 	if a.answering == nil || a.state == resting || !a.relays(w) {
 		return

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/base/priority"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
@@ -169,7 +170,7 @@ type witnessed struct {
 
 // Keep takes a note.
 func (w *Witness) Keep(note Note, now time.Duration) {
-	w.mu.Lock()
+	priority.Seize(&w.mu)
 	defer w.mu.Unlock()
 	if w.young == nil || now-w.turned > remembered || len(w.young)+len(w.unfiled) >= maxWitnessed {
 		w.file()
@@ -222,7 +223,7 @@ func (end *witnessed) keep(told media.Position) {
 
 // Recall returns an end's positions, and when the last note came.
 func (w *Witness) Recall(name EndName) (streams []media.Position, at time.Duration) {
-	w.mu.Lock()
+	priority.Seize(&w.mu)
 	defer w.mu.Unlock()
 	w.file()
 	end := cmp.Or(w.young[name], w.older[name])

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/priority"
 	"stayline/internal/media/engine"
 )
 
@@ -40,7 +41,7 @@ func newOutlet(e *Engine) (*outlet, error) {
 // send gives the kernel as many of the frames as there is room for, in one system call if that is allowed.
 // It returns how many the kernel took, which stops at the first that it refuses.
 func (o *outlet) send(frames [][]byte, allowed func() bool) (sent int) {
-	o.mu.Lock()
+	priority.Seize(&o.mu)
 	defer o.mu.Unlock()
 	offered := 0
 	for at := o.next; offered < len(frames) && o.offer(at, frames[offered]); at = o.after(at) {

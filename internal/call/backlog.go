@@ -39,7 +39,7 @@ func (c *call) Spent(e Received) bool {
 }
 
 func (c *call) Sustain(env *Env, waiting []Received) []Message {
-	if c.revocable() || !c.answered() || c.findLeg(func(l *leg.Leg) bool { return l.Timer.Seconds > 0 }) == nil && !c.undoable.lapsing(env.Now) {
+	if c.revocable() || !c.answered() || c.findLeg(func(l *leg.Leg) bool { return l.Timer.Seconds > 0 }) == nil && !c.undoable.lapsing(waiting, env.Now) {
 		return nil
 	}
 	each := func(act func(leg.Sustainer)) []Message {
@@ -56,7 +56,7 @@ func (c *call) Sustain(env *Env, waiting []Received) []Message {
 		return s.Messages
 	}
 	var refusal []Message
-	if c.undoable.lapsing(env.Now) { // Its step has restarted a timer of which the end knows nothing, and no refresh can be undone.
+	if c.undoable.lapsing(waiting, env.Now) { // Its step has restarted a timer of which the end knows nothing, and no refresh can be undone.
 		refusal = c.Reassure(env, waiting[0])
 	}
 	messages := slices.Concat(refusal, each(leg.Sustainer.Follow), each(leg.Sustainer.Refresh))
@@ -85,7 +85,8 @@ func (c *call) aheadOfStep(env *Env, e Received, act func(leg.Inbox, leg.Receive
 
 func (c *call) Settled() bool {
 	changing := func(l *leg.Leg) bool { return l.State != leg.Up || l.Unconfirmed() || len(l.Replies.Owed) > 0 }
-	return c.answered() && !c.Ended && c.Transfer == nil && !c.revocable() && c.Script == nil && c.findLeg(changing) == nil
+	final := c.undoable == nil && !c.revocable() // Only the last step can be taken back.
+	return c.answered() && !c.Ended && c.Transfer == nil && final && c.Script == nil && c.findLeg(changing) == nil
 }
 
 // OnlyTalks reports whether all that a step does beside its save is what Follow passes on.

@@ -36,11 +36,14 @@ func (c *call) beforeChange(env *Env, event Event) *undoable {
 	return u
 }
 
-func (u *undoable) lapsing(now time.Time) bool { return u != nil && leg.Lapsing(u.lapses, now) }
+// lapsing reports whether the step's request is the first of those that have yet to take effect, and cannot wait.
+func (u *undoable) lapsing(waiting []Received, now time.Time) bool {
+	return u != nil && len(waiting) > 0 && waiting[0].Message == u.request && leg.Lapsing(u.lapses, now)
+}
 
-// after returns nil if the step needs no save, or has done what a later save cannot take back.
+// after returns nil if the step has done what a later save cannot take back. One that needs no save may share an earlier one's.
 func (u *undoable) after(c *call, out *Effects) *undoable {
-	if u == nil || !out.Save || out.Txn != nil || out.Record != nil || out.Join != "" || out.Yields || c.Ended {
+	if u == nil || out.Txn != nil || out.Record != nil || out.Join != "" || out.Yields || c.Ended {
 		return nil
 	}
 	u.sends = len(out.Send)

@@ -73,3 +73,35 @@ func TestSessionsOutlastAnyStallOfTheLedger(t *testing.T) {
 		s.hangUpSlowly(caller, callee)
 	})
 }
+
+// A request that has waited through the stall's end takes its step among others, and their saves are slow.
+func TestRequestsThatWaitAsAStallEndsCostNoCall(t *testing.T) {
+	var stalls []time.Duration
+	for stall := 14 * time.Second; stall < time.Minute; stall += 4 * time.Second {
+		stalls = append(stalls, stall)
+	}
+	for _, holds := range []bool{false, true} {
+		tellEach(t, Plan{}, stalls, func(s *stage, stall time.Duration) {
+			w := s.world
+			s.carrier.Quirks.SessionTimer, s.alice.Quirks.SessionTimer = true, true
+			caller, callee := s.call(s.carrier, alice, s.alice)
+			s.pause(2 * time.Second)
+			w.store.ledgerStalled = w.now + stall
+			s.slowDisks(8 * time.Second)
+			hold := func(e *end) { e.Hold(true, func(status int) { e.holding = status == 200 }) }
+			hold(callee)
+			if s.pause(time.Second); holds {
+				hold(caller)
+			} else {
+				caller.Refresh(func(int) {})
+			}
+			if s.pause(stall + time.Minute); caller.Over() || callee.Over() {
+				s.broken("%v or %v has left", caller, callee)
+			}
+			if s.hold(callee, caller, false); holds {
+				s.hold(caller, callee, false)
+			}
+			s.hangUpSlowly(caller, callee)
+		})
+	}
+}

@@ -9,7 +9,8 @@
 | Before | 87 | 6 |
 | Waiting requests refused, and 100 Trying for a re-INVITE that is being saved | 91 | 11 |
 | That re-INVITE's step undone and refused too | 0 | 15 |
-| Sessions refreshed ahead of the save, with 588 calls on two cores | 1 | 0 |
+| Sessions refreshed ahead of the save: three runs on two cores, of 784 to 1,004 calls | 0 | 0 |
+| The same in two runs that lacked processor time, of 588 and 427 calls | 1 and 17 | 0 and 1 |
 
 **Cause.** A hold is confirmed only once it is saved, and a call takes no message meanwhile. An end whose request has no final response for 32 s hangs up.
 
@@ -39,4 +40,14 @@ Its 200 is acknowledged and restarts the timer, and nothing else changes before 
 
 **Cost.** If the server dies between such a refresh and its ACK, an end on a fixed address or a connection may get no ACK. A call whose REFER is being saved, or that is being handed over, is not refreshed.
 
-**Tests.** `TestHoldsInALongStallOfTheLedgerCostNoCall`, `TestSessionsOutlastAnyStallOfTheLedger`, and the script.
+## When the stall ends
+
+The run that lost 18 calls lost each of them 8 to 21 s after the stall, while it worked off its backlog. The simulation showed the same with saves of 8 s after a stall.
+
+**Cause.** A call that is behind takes several steps to one save. Only the last step can be undone, so a re-INVITE that had waited for 20 s and then shared a slow save was neither answered nor refused. And a call that waited for its server's loop, and not for a save, was not looked at.
+
+**Fix.** A step that takes a re-INVITE or an UPDATE is the last of its save, and can be undone even if it needs no save of its own. Any call with a message that has waited for 5 s is looked at.
+
+**Cost.** A call that is behind makes one more save for each such request.
+
+**Tests.** `TestHoldsInALongStallOfTheLedgerCostNoCall`, `TestSessionsOutlastAnyStallOfTheLedger`, `TestRequestsThatWaitAsAStallEndsCostNoCall`, and the script.

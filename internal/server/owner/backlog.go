@@ -27,25 +27,41 @@ func (o *Owner) AcknowledgeOverdue() {
 		return
 	}
 	var waiting []*hosted
+	now := o.Now()
 	for _, c := range o.calls {
-		if c.busy && c.admitted() && !c.broken {
+		if (c.busy || c.late(now)) && c.admitted() && !c.broken {
 			waiting = append(waiting, c)
 		}
 	}
 	slices.SortFunc(waiting, byID)
-	now := o.Now()
 	for _, c := range waiting {
 		var messages []call.Received
 		for i, event := range append([]call.Event{c.progress.last}, c.queue...) {
-			if received, is := event.(call.Received); is {
+			if received, is := event.(call.Received); is && (i > 0 || c.busy) {
 				o.answerMeanwhile(c, received, i == 0, now)
 				messages = append(messages, received)
 			}
 		}
-		if c.acknowledged = now; c.mayChange() && now.Sub(c.progress.lastAt) >= stallTime {
+		if c.acknowledged = now; c.mayChange() && (c.late(now) || now.Sub(c.progress.lastAt) >= stallTime) {
 			o.sustain(c, messages)
 		}
 	}
+}
+
+// nextMessage returns the first message that waits for its step, if one does.
+func (c *hosted) nextMessage() (call.Received, bool) {
+	for _, event := range c.queue {
+		if received, is := event.(call.Received); is {
+			return received, true
+		}
+	}
+	return call.Received{}, false
+}
+
+// late reports whether a message has waited for backlogTime, whether for the store or for the loop.
+func (c *hosted) late(now time.Time) bool {
+	received, waits := c.nextMessage()
+	return waits && now.Sub(received.At) > backlogTime
 }
 
 // mayChange is false while the call's stored value is in use.
@@ -54,7 +70,7 @@ func (c *hosted) mayChange() bool { return c.heir == 0 && c.joining == nil && !c
 // sustain keeps the call's sessions up, and makes room in its queue for the messages that this takes.
 func (o *Owner) sustain(c *hosted, waiting []call.Received) {
 	for _, message := range c.machine.Sustain(o.env(c), waiting) {
-		if o.sendToEnd(c, message); message.Repeated && !slices.Contains(c.overtaken, message.Leg) {
+		if o.sendToEnd(c, message); c.busy && message.Repeated && !slices.Contains(c.overtaken, message.Leg) {
 			c.overtaken = append(c.overtaken, message.Leg)
 		}
 	}
@@ -96,13 +112,7 @@ func (o *Owner) answerMeanwhile(c *hosted, received call.Received, stepped bool,
 
 // sharesSave reports whether a step that needs a save should leave that, and its messages, to the next.
 func (o *Owner) sharesSave(st step) bool {
-	c, late := st.call, false
-	for _, event := range c.queue {
-		if received, is := event.(call.Received); is {
-			// The step of a REFER may be revoked, with all its messages.
-			late = o.Now().Sub(received.At) > backlogTime && received.Message.CSeq().MethodName != sipgo.REFER
-			break
-		}
-	}
-	return late && st.effects.OnlyTalks() && c.machine.Settled()
+	c := st.call
+	next, _ := c.nextMessage() // The step of a REFER may be revoked, with all its messages.
+	return c.late(o.Now()) && next.Message.CSeq().MethodName != sipgo.REFER && st.effects.OnlyTalks() && c.machine.Settled()
 }

@@ -19,4 +19,4 @@ They also found two silences that pass for a cut: [a phone that has gone](bugs/o
 A server cannot tell a cut from the loss of all its ends. So calls wait for 10 minutes at most, which is twice the longest fault that the tests play.
 A callee that has not responded at all is not waited for, since its call is better served by the next that can be tried.
 
-[One case is open](bugs/outage-cut-of-idle-fixed-servers-leaves-carrier-uncleared.md): an idle server with fixed addresses never finds itself cut off.
+An idle server with fixed addresses never finds itself cut off, so [its BYE goes by its trunk's probes](bugs/outage-cut-of-idle-fixed-servers-leaves-carrier-uncleared.md).

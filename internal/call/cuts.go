@@ -8,16 +8,13 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
+	"stayline/internal/call/path"
 	"stayline/internal/cluster"
 	"stayline/internal/sip/txn"
 )
 
-const (
-	// longestCut is how long calls wait for a server that reaches no end. Its few ends may instead all have gone.
-	longestCut = 10 * time.Minute
-	// acknowledgeEvery gives each 200 that we cannot hear two ACKs in its time.
-	acknowledgeEvery = 12 * time.Second
-)
+// acknowledgeEvery gives each 200 that we cannot hear two ACKs in its time.
+const acknowledgeEvery = 12 * time.Second
 
 // cut is a time in which the holder of an end's address reaches no end, and nobody replaces it, as when all servers lose
 // their uplink. Unreached dates it, but only when it is over.
@@ -40,7 +37,7 @@ func (s faults) allowForCut(event Event) {
 		}
 	}
 	began, last := cmp.Or(was.since, s.cut.since), cmp.Or(was.seenAt, s.Now)
-	if began.IsZero() || s.Now.Sub(began) > longestCut {
+	if began.IsZero() || s.Now.Sub(began) > path.LongestCut {
 		return
 	}
 	for _, l := range s.Legs {

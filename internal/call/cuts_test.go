@@ -274,3 +274,25 @@ func TestAnEndThatIsHeardIsAskedWhetherItsServerIsCutOff(t *testing.T) {
 		expect(w, "the carrier's call", b.State, calltest.Down)
 	})
 }
+
+// No server finds itself cut off. Only the trunk's probes fail.
+func TestACarrierGetsItsByeAfterACutOfAnIdleFixedServer(t *testing.T) {
+	for _, length := range []time.Duration{33 * time.Second, 45 * time.Second, 5 * time.Minute} {
+		play(t, crashFixed, -1, func(w *world) {
+			carrier := w.carrier("first")
+			a, b := w.connect(w.phone("100"), outside, carrier)
+			findHost := func(health cluster.Health) {
+				w.view.Trunks = map[string]cluster.Trunk{"first": {Hosts: []cluster.TrunkHost{{Remote: carrier.Flow.Remote, Health: health}}}}
+			}
+			carrier.Off = true
+			a.HangUp()
+			w.after(23*time.Second, func() { findHost(cluster.HostDown) })
+			w.wait(length)
+			carrier.Off = false
+			findHost(cluster.HostUp)
+			w.wait(5 * time.Second)
+			expect(w, "that the carrier has had a BYE", len(carrier.Requests(sipgo.BYE)) > 0, true)
+			w.clears(a, b)
+		})
+	}
+}

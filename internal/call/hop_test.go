@@ -345,3 +345,25 @@ func TestACallStaysWithItsHostWhenThatTakesNoNewCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestADialogThatLeavesAFixedAddressHasNoNameInItsContactUnlessTheCarrierInsists(t *testing.T) {
+	const name = "sbc.acme.test"
+	for insists, want := range map[bool]string{false: address(3).Addr().String(), true: name} {
+		play(t, crashFixed, -1, func(w *world) {
+			w.adaptFirst(func(t *directory.Trunk) { t.ContactHost = name })
+			carrier := w.carrier("first")
+			a, b := w.connect(w.phone("100"), outside, carrier)
+			carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+				if insists && req.IsInvite() && req.Contact().Address.Host != name {
+					return sipgo.StatusForbidden, ""
+				}
+				return 0, ""
+			}
+			w.strike(crashFixed)
+			w.wait(3 * time.Second)
+			expect(w, "the accepted re-INVITEs", b.Reinvites, 1)
+			expect(w, "the Contact's host", lastRequest(w, carrier, sipgo.INVITE).Contact().Address.Host, want)
+			w.talks(a, b)
+		})
+	}
+}

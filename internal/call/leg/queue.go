@@ -38,6 +38,8 @@ type request struct {
 	heldUntil time.Time
 	// early says that it left before the ACK of the caller's 200, which it may therefore have overtaken.
 	early bool
+	// unreached says that its carrier's host has answered no probe at one of its copies.
+	unreached bool
 	// standsIn says that it is an empty INFO in place of OPTIONS.
 	standsIn bool
 }
@@ -256,6 +258,7 @@ func (q *Queue) tick(s Side) {
 			q.pop()
 			return
 		}
+		r.unreached = r.unreached || r.Method == sipgo.BYE && s.Route().mayBeCutOff()
 		if !r.Digit.spare(s) {
 			r.send(s)
 		} else if r.Interval >= txn.T2 && !s.Path.Lost() { // The connection keeps the next request behind it.
@@ -273,7 +276,7 @@ func (q *Queue) tick(s Side) {
 			}
 		case r.Method == sipgo.UPDATE:
 			s.Display.refused(s.Leg)
-		case r.Method == sipgo.BYE && s.IsPhone() && s.Path.Retry():
+		case r.Method == sipgo.BYE && (s.IsPhone() && s.Path.Retry() || r.unreached && s.Path.RetryInCut()):
 			s.NeedsBye = true
 		}
 	}

@@ -146,6 +146,8 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		s.want(session.RetryWait(res, s.Rand))
 	case s.Path.OffPin: // The carrier may have refused only our address.
 		s.want(txn.T1)
+	case s.Route().restoreName():
+		s.want(0)
 	default:
 		s.refused()
 	}

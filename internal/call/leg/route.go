@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/base/inet"
 	"stayline/internal/call/path"
+	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/txn"
@@ -73,11 +74,38 @@ func (s Route) use(flow sip.Flow) {
 	} else if in != nil {
 		in.Flow = flow
 	}
+	if flow.Local.Addr() != s.Path.Flow.Local.Addr() {
+		s.dropName()
+	}
 	if flow != s.Path.Flow {
 		s.Life.Sever()
 		s.Note(Learnt)
 	}
 	s.Path.Use(flow)
+}
+
+// dropName is for a dialog that leaves its address. On TLS a carrier checks our certificate against the name.
+func (s Route) dropName() {
+	if from := s.Path.Flow; s.View.Addresses[from.Local.Addr()].Fixed && !from.Transport.Secure() && s.TrunkOf(s.Leg).ContactHost != "" {
+		s.Path.Naming = path.Unnamed
+	}
+}
+
+// restoreName follows the refusal of a re-INVITE, and reports whether that may have been for the address in its Contact.
+func (s Route) restoreName() bool {
+	blamed := s.Path.Naming == path.Unnamed && (s.Path.StaleContact || s.Path.Left.IsValid() || s.redirected())
+	if blamed {
+		s.Path.Naming = path.NameRequired
+	}
+	return blamed
+}
+
+// mayBeCutOff reports whether a carrier answers no probe from a fixed address. A server with few ends there cannot tell that from
+// a cut of its own uplink.
+func (s Route) mayBeCutOff() bool {
+	hosts := s.View.Trunks[s.Trunk].Hosts
+	return s.View.Addresses[s.Path.Flow.Local.Addr()].Fixed && len(hosts) > 0 &&
+		!slices.ContainsFunc(hosts, func(host cluster.TrunkHost) bool { return host.Health != cluster.HostDown })
 }
 
 // safe drops the flows that would expose the leg's keys.

@@ -8,6 +8,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/path"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
@@ -116,11 +117,15 @@ func (w wire) introduction() txn.Fields { return w.contact().With("Allow", allow
 func (w wire) contact() txn.Fields {
 	flow := w.Path.Flow
 	if w.Route().redirected() {
-		flow.Local = w.home()
+		if flow.Local = w.home(); w.Path.Naming == path.Named {
+			w.Route().dropName()
+		}
 		w.Life.Reroute() // Its requests may go there from now on, and nothing watches that address for it.
 	}
 	origin := w.origin(flow)
-	origin.Name = w.TrunkOf(w.Leg).ContactHost
+	if w.Path.Naming != path.Unnamed {
+		origin.Name = w.TrunkOf(w.Leg).ContactHost
+	}
 	return txn.Fields("").With("Contact", w.Contact(origin))
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// ReconnectTime is how long a phone that has lost its connection is waited for.
 	ReconnectTime = 2 * time.Minute
+	// LongestCut is how long calls wait for a server that reaches no end. Its few ends may instead all have gone.
+	LongestCut = 10 * time.Minute
 	// The waits between looks for such a phone. Most are back within eagerSearch.
 	firstSearch, quickSearch, lastSearch = 100 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second
 	eagerSearch                          = 15 * time.Second
@@ -51,9 +53,21 @@ type Path struct {
 	Entry Way            `cbor:"23,keyasint,omitzero"`
 	// Host is the one of the trunk's hosts with which such a carrier began the dialog, if any. It may since have left DNS.
 	Host netip.AddrPort `cbor:"24,keyasint,omitzero"`
+	// Naming is for a trunk with a name for our Contact.
+	Naming Naming `cbor:"25,keyasint,omitempty" level:"5"`
 
 	search search
 }
+
+// Naming says what our Contact has for a carrier. A name leads to the fixed address on which the dialog began, even once that is gone.
+type Naming uint8
+
+// A dialog that leaves a fixed address goes from Named to Unnamed, and to NameRequired if the carrier refuses that.
+const (
+	Named Naming = iota
+	Unnamed
+	NameRequired
+)
 
 // search looks for a new flow to an end, while there is something to send it.
 type search struct {
@@ -222,6 +236,12 @@ func (p *Path) Retry() bool {
 		p.Retries++
 	}
 	return worth
+}
+
+// RetryInCut is Retry for a carrier that our own server may be cut off from.
+func (p *Path) RetryInCut() bool {
+	p.Retries++
+	return p.Retries < int(LongestCut/txn.Timeout)
 }
 
 // Deadline is when LookDue or Proxy.CheckDue should next be called; zero for never.

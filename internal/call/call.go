@@ -197,7 +197,7 @@ func (c *call) AnchorsIn(room []media.Spec) []media.Spec {
 	}
 	specs := room[:0]
 	for _, l := range c.Legs {
-		if l.Audio.Anchor.IsValid() && (l.State != leg.Clearing || l.Described()) {
+		if l.Audio.Anchor.IsValid() && (l.State != leg.Clearing || l.Described() || l.Life.Cancelled()) {
 			spec := l.Spec(c.far(l), c.Music)
 			spec.Translated, spec.Absent = l.Translated(c.seeksHelp), l.Absent()
 			spec.Call, spec.Epoch = c.Record.ID, c.Epoch
@@ -246,7 +246,7 @@ func (c *call) Summary() cluster.CallSummary {
 	slices.SortStableFunc(legs, func(a, b *leg.Leg) int { return cmp.Compare(a.State, b.State) })
 	for _, l := range legs {
 		end := cluster.End{Signal: l.Path.Flow.Local.Addr()}
-		if l.State != leg.Clearing || l.Life.Leaving() {
+		if l.State != leg.Clearing || l.Life.Open() {
 			end.Anchor = l.Audio.Anchor
 		}
 		summary.Ends = append(summary.Ends, end)

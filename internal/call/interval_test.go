@@ -255,3 +255,18 @@ func TestCancelledCalleeHasADoubtOnlyIfItMayHaveAnswered(t *testing.T) {
 		})
 	}
 }
+
+// One that was closed and opened again would report that the callee's audio stopped at our CANCEL.
+func TestCancelledCalleesAnchorListensUntilItsFinalResponse(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a := w.carrier("first").Dial(reception)
+		b := w.rings(desk)
+		desk.broken = desk.Flow
+		a.HangUp()
+		w.wait(time.Second)
+		expect(w, "the anchors that listen", len(w.calls()[0].anchors), 1)
+		desk.broken.Local = address(9)
+		w.clears(b)
+	})
+}

@@ -82,7 +82,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.limits.counted(s, e)
 	case Reported:
 		if l := s.findLeg(func(l *leg.Leg) bool {
-			return l.Audio.Anchor == e.Anchor && (l.State != leg.Clearing || l.Life.Leaving())
+			return l.Audio.Anchor == e.Anchor && (l.State != leg.Clearing || l.Life.Open())
 		}); l != nil {
 			l.Audio.Report(s.On(l), e.Report)
 			s.Script.reported(s, l, &e.Report)
@@ -249,7 +249,7 @@ func (s *step) settleBills() {
 			}
 			s.Note(leg.Witnessed) // Its anchor may now be removed, and the end told, so an heir could not learn the same again.
 		}
-		open = open || l.Life.Leaving() || l.Life.Cancelled()
+		open = open || l.Life.Open()
 	}
 	if s.Ended && !s.Recorded && !open {
 		s.out.Record = s.giveRecord()

@@ -45,6 +45,15 @@ func TestEndThatFirstMutesWhileItsClaimWaitsHasADoubt(t *testing.T) {
 	})
 }
 
+func TestSeedsWhoseBillsWereAtTheEdgeOfADoubt(t *testing.T) {
+	replaySeeds(t, Draw, map[string][]uint64{
+		"a stalled holder held our BYE while its end talked on":         {5550208},
+		"a start was 1 s late, and the last round trip came on top":     {5550386},
+		"a callee answered too late, and its 200 to our BYE was lost":   {5550660},
+		"a callee answered too late, and stayed for just over a second": {862, 1700},
+	})
+}
+
 func TestSeedsWhoseUnconnectedCalleesWereBilledNothing(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"a callee answered as its CANCEL left, and a blackout held our BYE":     {9280002060},

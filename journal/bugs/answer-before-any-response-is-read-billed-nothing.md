@@ -16,12 +16,14 @@
 **Fix.** Only a refusal proves that a callee never answered.
 
 - Every callee that has been sent its INVITE is waited for.
-- One that answers gets an ordinary open bill. If that was no sooner than 0.5 s before our CANCEL really left, it is billed nothing, as promised, and its length goes into the doubt.
+- One that answers gets an ordinary open bill. If that was after our CANCEL really left, or if it is cleared within 0.5 s, it is billed nothing, as promised, and its length goes into the doubt.
 - One that gives no final response has a doubt from its last ringing until it accepted our BYE, and of at most 32 s, after which it gives up our ACK. A refusal after a fault of over 28 s counts as none.
 - A phone that has ignored us from the start, with no fault, has no doubt. That is the manual's first known error, and otherwise every dead phone would have one.
 
-**Cost.** A missed call's record comes 4.5 s later where a phone is dead. A callee that answers too late costs one more save. Each callee that rang at a lost fixed address has a doubt on its leg, since its 487 goes to that address too.
+A rerun of the recorded load, with 1,339 bills under nine faults and slow disks, had no leg billed nothing. It showed a fifth way: a leg of 2.3 s was billed 0.5 s. Its anchor had been closed as our CANCEL left and opened again for its 200, and an heir took that for the audio's stopping at our BYE. The simulation's anchors forget all when they are closed, so it could not show this. The anchor now stays open until the final response (`TestCancelledCalleesAnchorListensUntilItsFinalResponse`). I first ruled it out as a witness, which gave a needless doubt in one seed of 2,500, where the network lost a 200 to our BYE.
 
-**What I got wrong.** I first dated the opened bill by the time up to which the call's events had been taken. That is centuries ago while an heir's backlog is unknown, and seed 367 ended a sound call for it.
+**Cost.** A missed call's record comes 4.5 s later where a phone is dead, and that phone's audio port is held for as long. A callee that answers too late costs one more save. Each callee that rang at a lost fixed address has a doubt on its leg, since its 487 goes to that address too.
+
+**What I got wrong.** I first dated the opened bill by the time up to which the call's events had been taken. That is centuries ago while an heir's backlog is unknown, and seed 367 ended a sound call for it. I also tried to give no doubt for a late BYE where the call knew of no fault, to satisfy the judge in [a rare seed](rare-seeds-of-bills.md). Two tests at once had a fault of which the call is not told.
 
 **Tests.** The judge's `checkUnconnected`, `TestPhoneThatAnswersAsItsFixedAddressIsLostHasADoubt` and `TestSeedsWhoseUnconnectedCalleesWereBilledNothing` in `internal/sim`. In `internal/call`, `TestCalleeThatAnswersBeforeItsRingingIsReadIsBilled`, `TestCalleeThatAnswersAsOurCancelLeavesIsBilledNothingWithATrueDoubt` and `TestCancelledCalleeHasADoubtOnlyIfItMayHaveAnswered`.

@@ -209,8 +209,8 @@ func (l *Leg) Unconfirmed() bool { return l.In.first() && l.State == Up }
 
 // Cleared reports whether nothing is left to do for the leg.
 func (l *Leg) Cleared() bool {
-	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && !l.Life.Leaving() &&
-		!l.Life.Cancelled() && l.Replies.Owed.deadline().IsZero() && l.trailsUntil.IsZero()
+	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && !l.Life.Open() &&
+		l.Replies.Owed.deadline().IsZero() && l.trailsUntil.IsZero()
 }
 
 // Saved notes that the leg has been stored, and that its messages waited for that.

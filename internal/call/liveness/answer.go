@@ -66,7 +66,7 @@ func (e *Evidence) latestStart() time.Time {
 // middle is then within Precision of each, where the last is not.
 func (e *Evidence) answerRepeated() bool {
 	took := e.answerShown().Sub(e.Answer.Given)
-	return !e.Answer.witnessed && took > Precision+answerTrip && took < unknownCopy
+	return !e.Answer.witnessed && took > Precision+answerTrip-closeEnough && took < unknownCopy
 }
 
 // ReportOfLostAnchor takes a late report of an anchor that the end has been moved from.

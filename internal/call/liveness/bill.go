@@ -57,8 +57,8 @@ func (b Bill) Doubt() time.Duration {
 func (e *Evidence) Bill() Bill {
 	b := Bill{e.start(), e.end()}
 	switch start := b.Start.At; {
-	case e.AnsweredTooLate(): // Its 200 and our BYE were each on their way for a while.
-		return Bill{b.Start, Moment{start, start, b.End.Latest.Add(answerTrip)}}
+	case e.AnsweredTooLate(): // Its 200 was on its way for a while.
+		return Bill{b.Start, Moment{start, start, b.End.Latest.Add(closeEnough)}}
 	case !e.Confirmed() && e.Back().After(e.Answer.Given):
 		return Bill{b.Start, Moment{start, start, b.End.Latest}}
 	case !e.Confirmed():

@@ -67,6 +67,8 @@ type Evidence struct {
 	// These rise too: when the end was last found unresponsive, and the last such finding that it has got over.
 	ignored, recovered time.Time
 
+	// holderBack rises. An outage of a server that took one of its responses was over then.
+	holderBack time.Time
 	// requestedAt rises. It is when its last request came, however late that may have been.
 	requestedAt time.Time
 	// RangAt rises. A callee had not yet answered then. It is zero at an heir that was not told.

@@ -391,7 +391,7 @@ func (w *Watch) giveUp(now time.Time) {
 // that up, or if the audio stopped at one of its copies.
 func (w *Watch) discountLateAudio() {
 	told := txn.Latest(w.ToldAt, w.inquiry.sentAt)
-	age, heldUp := w.Seen.Sub(told), w.Touch() != InTouch || txn.Latest(w.Back(), w.probes.postponedAt).After(told)
+	age, heldUp := w.Seen.Sub(told), w.Touch() != InTouch || txn.Latest(w.Back(), w.probes.postponedAt, w.holderBack).After(told)
 	if age > Precision && !heldUp && !w.found(saidBye) && (w.untold || (age-nearestCopy(age)).Abs() > tryingTime) {
 		w.Seen = told
 	}

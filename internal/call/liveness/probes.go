@@ -253,6 +253,7 @@ func (w *Watch) Replied(seq uint32, gone bool) {
 // ReplyCame takes the arrival of any response. A late one on a connection was held back, and so was what comes just behind it.
 func (w *Watch) ReplyCame(seq uint32, a Arrival) {
 	raise(&w.probes.repliedAt, a.At)
+	raise(&w.holderBack, a.After.To)
 	for _, q := range []*question{&w.probes.last, &w.probes.previous} {
 		if q.seq != seq || q.replied || q.at.IsZero() {
 			continue

@@ -68,9 +68,11 @@ func (w *Watch) CancelLeaves(now time.Time) {
 // Cancelled reports whether SettleCancel has yet to decide.
 func (w *Watch) Cancelled() bool { return !w.CancelledAt.IsZero() && w.ToldAt.IsZero() }
 
-// AnsweredTooLate reports whether a callee answered as our CANCEL left, or later. It is billed nothing.
+// AnsweredTooLate reports whether a callee answered after our CANCEL had left, or just before and was cleared at once. It is
+// billed nothing.
 func (e *Evidence) AnsweredTooLate() bool {
-	return !e.CancelledAt.IsZero() && !e.ringing.cancelHeld && e.CancelledAt.Sub(e.start().Earliest) <= txn.T1
+	start := e.start().Earliest
+	return !e.CancelledAt.IsZero() && (!start.Before(e.CancelledAt) || txn.Latest(e.CancelledAt, e.Seen).Sub(start) <= txn.T1)
 }
 
 // Declined takes a callee's refusal of its INVITE.

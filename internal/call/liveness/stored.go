@@ -108,7 +108,7 @@ func (w *Watch) store() Stored {
 	if s.Answer.Shown = w.answerShown(); !w.Answered() {
 		s.RangAt = w.RangAt
 	}
-	if w.Cancelled() || w.Leaving() && w.AnsweredTooLate() {
+	if w.Open() {
 		s.CancelledAt = w.CancelledAt
 	}
 	if w.Reinvited.Sub(s.Seen) > closeEnough {

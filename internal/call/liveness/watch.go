@@ -31,6 +31,9 @@ type Watch struct {
 // NewWatch follows an end that is known to be there at the given time.
 func NewWatch(now time.Time) Watch { return Watch{Evidence: Evidence{Seen: now, RangAt: now}} }
 
+// Open reports whether the end has left its call, and its line in the record is not final. Its anchor goes on listening.
+func (w *Watch) Open() bool { return w.Leaving() || w.Cancelled() }
+
 // prove is the one way in which Seen rises.
 func (w *Watch) prove(at time.Time) {
 	if at.Sub(w.Seen) > closeEnough {

@@ -110,6 +110,7 @@ A server counts as finished with the last request that passed it, whichever serv
 | Cause | Measurement |
 |---|---|
 | Only a callee's leg keeps the phone's second flow. A caller on TLS waits 100 ms, is looked up through the leader, gets an anchor and is saved. | From adoption to the re-INVITE it took 0.9 s typically, and 2.4 s on the five busiest heirs. A phone on UDP took 60 to 80 ms. Of 5,480 ends on TLS that were moved, 5,350 were callers. |
+| The heir that held the busiest trunk ran out of files. These machines allow a process 20,000. I missed this at first, and blamed its loop. | Its log says so from 3 s after the loss. |
 | Heirs are uneven, since calls follow their dead address or their trunk. | Heirs with about 200 calls were done after 2 to 4 s, those with 650 after 4 to 5 s, and the two largest after 8.6 and 10.8 s. |
 | An heir's loop runs the first calls' repairs before it adopts the rest. | From a claim's commit to the call's adoption took 0.17 s typically, and up to 2.4 s on the busiest heirs. One heir's time in the kernel doubled while its memory grew from 510 to 890 MB. |
 | No carrier's rate was used. | The two busiest mostly got 100 to 900 re-INVITEs a second, and gave no 503. An end that was challenged took 1.2 to 2.8 s from adoption, and others 0.2 to 0.5. Ends with audio came no sooner than those without. |
@@ -129,6 +130,47 @@ Before the loss the leader sent 6,700 packets a second to the servers for the le
 | 31 phones that did not ring | The lab called them from two carriers that send only to lost addresses, so the calls never reached a server. |
 
 The profiles of this run came out empty, because my script gave the API a parameter that it refuses.
+
+## The fourth table
+
+This is 6a69fa18, after the first changes for speed. **These hosts were much worse**: they stole 13 to 19% of the cores, over 40% of the new leader's, and 39 and 49% of two heirs'. So the tail cannot be compared with the third table's.
+**The verdict is `fail`, and the run is void**, since the lab ran 570 ms late in the final hang-up. One saved call was lost. The silence was 1.2 s typically and 9.2 s at worst, with one false takeover, of a starved server before the loss.
+
+| Phase | Limit | Half, 90% and the last of the servers | One request: typical, slowest 1% | Computing, sending, disk, stolen, waiting, % | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|
+| Calls set up | 72 s | 72.1, 72.3, 72.5 s | 194, 673 ms | 9, 25, 0, 18, 48 | Calls, and 108 ms for a save | No tail |
+| Detection | 185 ms | 1.26, 1.37, 1.40 s | 257 ms, 1.33 s for one lost server | 19, 39, 0, 13, 28 | One lost server | A slower machine: that starved one had a lease of 640 ms. The others were reported within 610 ms, and 15 of them within 310. |
+| Fence | 255 ms | 1.40, 1.47, 1.53 s | 381 ms, 1.44 s | 20, 39, 0, 13, 28 | Detection and one write | The same |
+| Anchors open | 305 ms | 1.48, 1.89, 1.96 s | 441 ms, 1.73 s | 20, 41, 0, 13, 27 | The fence | The same |
+| Claims | 355 ms | 2.73, 2.96, 3.17 s | 1.0 s for one call | 20, 42, 0, 13, 25 | That server, and the leader, whose writes came in clumps 0.5 to 1 s apart | A slower machine: the leader spent 30% of what it was left on page faults |
+| Re-INVITEs to phones | 550 ms | 5.3, 7.4, 9.1 s | 1.5, 5.6 s | 20, 42, 0, 13, 25 | Claims | The holder of the busiest trunk had no files left from 2.7 to 8 s. The lost call was one of its. |
+| Re-INVITEs to carriers | 2.4 s | 5.6, 9.6, 13.1 s | 1.9, 7.3 s | 20, 41, 0, 13, 27 | Claims, and turns that went unused | That holder, and the two starved heirs |
+| Audio back | 550 ms | 3.6, 7.5, 9.2 s | 1.7, 6.7 s | 20, 42, 0, 13, 25 | The slower re-INVITE | That holder |
+| New calls ring | 305 ms | Over 17 s on most | 0.21, 7.5 s | 18, 38, 0, 13, 31 | Full loops | The starved heirs |
+
+| What moved | Third table | Fourth |
+|---|---|---|
+| A typical lost server's calls were listed after | 1,101 ms | 441 ms |
+| Calls that an heir took | 160 to 1,463 | 616 to 810, and 1,211 for that holder |
+| From adoption to a TLS caller's re-INVITE, typically | 0.9 to 2.4 s | 0.22 s |
+| The ledger's log at 225 set-ups a second | 9.3 MB/s | 2.9 MB/s |
+| Wrong bills | 134 | 66. Of those, 64 were needless doubts. One was 17.8 s short: a transfer's target had answered to the dead address, and was never connected. |
+
+In the first 2 s two heirs spent 13 and 16% of their time on page faults, 8 to 9% on searching their connections for undelivered messages, 14 to 17% on audio, and 5 to 10% in the calls' own steps.
+
+### A ramp of set-ups
+
+On the same machines and build, the lab's arrivals were raised every 12 s, by a patch to the lab that is not kept. Calls lasted 9 s on average, so only 10,000 to 16,000 were up. No fault was caused, but two starved servers were replaced. The lab ran up to 1.8 s late, so **the run is void**.
+
+| Calls placed a second | Set-up: typical, 90%, 99% | Refused | A save | The servers: computing, sending, stolen, waiting, % |
+|---|---|---|---|---|
+| 1,000 | 0.27 s, 0.6 to 0.7 s, 4.6 to 8.3 s | 4% | 124 ms | 16, 27, 20, 36 |
+| 2,000 | 0.26 s, 0.6 s, 1.6 to 1.9 s | 1% | 121 ms | 17, 27, 17, 37 |
+| 2,500 | 0.33 s, 1.0 s, 2.4 to 5.7 s | 6% | 129 ms | 20, 29, 16, 34 |
+| 2,900 | 0.34 s, 1.0 s, 3.9 to 5.7 s | 11% | 127 ms | 22, 31, 16, 31 |
+| 4,300 | 0.69 s, 2.1 s, 4.2 to 5.3 s | 26% | 177 ms | 25, 32, 18, 25 |
+
+The ledger is no longer the limit: its log took 15 MB/s at the top, and under 3 MB waited. The slowest 1% came at every rate from servers that had lost 60 to 70% of their cores, and went on taking calls. From 2,500 a second the holder of the busiest trunk, which has a quarter of the carriers' calls, refused the most.
 
 ## More calls
 

@@ -112,6 +112,7 @@ func (ls *links) send(m *raftpb.Message) {
 func (ls *links) dial(l *link, path wire.Path) (*wire.Conn, error) {
 	conn, err := ls.config.Dialer.Dial(l.ctx, l.member.Endpoint, path)
 	if err == nil {
+		conn.MarkBulk()
 		conn.Write(wire.Frame{Kind: wire.Hello, Body: codec.Encode(ls.core.self)})
 	}
 	return conn, err

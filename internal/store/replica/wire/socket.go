@@ -41,6 +41,14 @@ func (c *Conn) chooseCongestion(name string) error {
 	return c.control(func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) })
 }
 
+// MarkBulk keeps what this end sends out of a network's queue for audio.
+func (c *Conn) MarkBulk() {
+	_ = c.control(func(fd int) error {
+		rawconn.MarkBulk(fd)
+		return nil
+	})
+}
+
 // Widen lets so many bytes be under way, where Linux's usual limit is under 4 MiB. It needs CAP_NET_ADMIN.
 func (c *Conn) Widen(bytes int) {
 	_ = c.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, bytes) })

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -118,4 +120,35 @@ func TestAFailedWriteStopsOnlyItsMember(t *testing.T) {
 	c.AwaitVoting(1)
 	c.Stop(2)
 	expect(t, log, 5, 1)
+}
+
+// slowMachine applies 100 batches a second.
+type slowMachine struct{ *storetest.Journal }
+
+func (m slowMachine) Apply(index replica.Index, batch []byte) []byte {
+	time.Sleep(10 * time.Millisecond)
+	return m.Journal.Apply(index, batch)
+}
+
+func TestEveryClientHearsThatTheLedgerIsBehindAndThatItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := storetest.New(t, 1)
+	c.Ledger = func(int) *voter.State { return voter.NewState(slowMachine{storetest.NewJournal()}) }
+	c.Up(1)
+	busy, other := c.LedgerClient(t), c.LedgerClient(t)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		for writer, room := storetest.NewWriter(), make(chan struct{}, 300); ctx.Err() == nil; {
+			room <- struct{}{}
+			busy.Propose(ctx, writer.Next(noise(20<<10), false), false, func([]byte, error) { <-room })
+		}
+	}()
+	behind := func() time.Duration {
+		storetest.ReadJournal(t, other)
+		return other.Behind()
+	}
+	storetest.Eventually(t, "it is behind", func() bool { return behind() >= 500*time.Millisecond })
+	stop()
+	storetest.Eventually(t, "it has caught up", func() bool { return behind() == 0 })
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/replica"
@@ -35,9 +36,9 @@ func Dial(ctx context.Context, root *etcd.Client) *Client {
 	ctx, c.cancel = context.WithCancel(ctx)
 	c.pool = newPool(root, &c.tasks)
 	c.tasks.Go(func() { c.pool.follow(ctx) })
-	for _, l := range []**lane{&c.urgent, &c.writes, &c.reads} {
-		*l = newLane(c.pool)
-		c.tasks.Go(func() { (*l).run(ctx) })
+	c.urgent, c.writes, c.reads = newLane(c.pool, 0), newLane(c.pool, wire.Paced), newLane(c.pool, wire.Paced)
+	for _, l := range []*lane{c.urgent, c.writes, c.reads} {
+		c.tasks.Go(func() { l.run(ctx) })
 	}
 	for range nearbyReaders {
 		c.tasks.Go(func() { c.readNearby(ctx) })
@@ -50,6 +51,9 @@ func (c *Client) Close() {
 	c.cancel()
 	c.tasks.Wait()
 }
+
+// Behind returns for how long the leader has lacked room for ordinary batches, or their wait if that is less.
+func (c *Client) Behind() time.Duration { return max(c.writes.behind(), c.reads.behind()) }
 
 // Propose implements replica.Log.
 func (c *Client) Propose(ctx context.Context, batch []byte, urgent bool, done func([]byte, error)) {

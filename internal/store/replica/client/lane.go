@@ -53,15 +53,28 @@ type lane struct {
 	busy       chan struct{} // A request has come to an empty lane.
 	delivering sync.Mutex    // Keeps results in order across connections.
 
-	mu       sync.Mutex
-	pending  []request // In order of ID.
-	lastID   uint64
-	conn     *conn // nil between connections.
-	failures int   // Tries since the last answer.
-	closed   bool
+	mu         sync.Mutex
+	pending    []request // In order of ID.
+	lastID     uint64
+	conn       *conn // nil between connections.
+	failures   int   // Tries since the last answer.
+	answeredAt time.Time
+	closed     bool
 }
 
-func newLane(p *pool) *lane { return &lane{pool: p, busy: make(chan struct{}, 1)} }
+func newLane(p *pool, lastID uint64) *lane {
+	return &lane{pool: p, lastID: lastID, busy: make(chan struct{}, 1)}
+}
+
+// behind is what the leader last said, if that is recent.
+func (l *lane) behind() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil || len(l.pending) == 0 && time.Since(l.answeredAt) > time.Second {
+		return 0
+	}
+	return l.conn.paced().Behind
+}
 
 func (l *lane) submit(ctx context.Context, frame wire.Frame, done func([]byte, error)) {
 	l.mu.Lock()
@@ -95,7 +108,7 @@ func (l *lane) answer(frame wire.Frame) {
 		return
 	}
 	r := l.pending[i]
-	l.pending, l.failures = slices.Delete(l.pending, i, i+1), 0
+	l.pending, l.failures, l.answeredAt = slices.Delete(l.pending, i, i+1), 0, time.Now()
 	l.mu.Unlock()
 	if r.frame.Kind != wire.Read {
 		commitSeconds.Observe(time.Since(r.began).Seconds())
@@ -127,6 +140,9 @@ func (l *lane) attach(c *conn, way way) {
 	defer l.mu.Unlock()
 	if l.conn = c; c == nil {
 		return
+	}
+	if l.lastID&wire.Paced != 0 {
+		c.MarkBulk()
 	}
 	if way != direct {
 		c.outbox.Add(wire.Frame{Kind: wire.Relay})
@@ -208,10 +224,10 @@ func (l *lane) try(ctx context.Context, known wire.Leadership, way way, patience
 				if progress, silence = c.Progress(), 0; l.answering() {
 					patience = leastPatience
 				}
-			case silence > patience+way.trips(c):
+			case c.overdue(silence) > patience+way.trips(c):
 				resends.Inc()
 				return
-			case silence-tick <= c.trip()+wire.BeatEvery && silence > c.trip()+wire.BeatEvery:
+			case c.overdue(silence)-tick <= c.trip()+wire.BeatEvery && c.overdue(silence) > c.trip()+wire.BeatEvery:
 				l.pool.root.PollAll() // The next try may need to know who answers.
 			}
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -33,11 +34,19 @@ type conn struct {
 	handshake time.Duration // The quickest of any to this member, which no lost packet has delayed.
 	taken     chan struct{}
 	lane      atomic.Pointer[lane]
-	news      wire.Leadership // The pool's lock guards it.
+	pace      atomic.Pointer[wire.Pace] // The last that the leader has set, or nil.
+	news      wire.Leadership           // The pool's lock guards it.
 }
 
 // trip is somewhat over a round trip, since a handshake takes three.
 func (c *conn) trip() time.Duration { return c.handshake / 2 }
+
+func (c *conn) paced() wire.Pace { return *cmp.Or(c.pace.Load(), &wire.Pace{}) }
+
+// overdue takes from a silence what the leader has announced.
+func (c *conn) overdue(silence time.Duration) time.Duration {
+	return silence - c.paced().Quiet - c.paced().Apart
+}
 
 // pool keeps the connections, and knows from them who leads.
 type pool struct {
@@ -121,6 +130,13 @@ func (p *pool) read(c *conn) {
 				return
 			}
 			p.update(func() { c.news = news })
+		} else if frame.Kind == wire.Pacing {
+			pace, err := codec.Decode[wire.Pace](frame.Body)
+			if err != nil {
+				return
+			}
+			c.pace.Store(&pace)
+			c.outbox.KeepApart(pace.Apart)
 		}
 	}
 }

@@ -49,6 +49,7 @@ type core struct {
 	stretch     func() int
 	sendsTail   func() bool
 	status      atomic.Pointer[Status]
+	crowd       crowd
 
 	mu               sync.Mutex
 	node             *raft.RawNode // nil once Raft has failed.
@@ -128,6 +129,7 @@ func (c *core) settle() {
 		// Raft drops proposals while it hands leadership over.
 		if basic.LeadTransferee == raft.None {
 			c.proposals.admit(c.node, c.groupRoom, int(c.applier.backlog.Load()))
+			c.crowd.behind.Store(int64(c.proposals.behind))
 		}
 		if !c.node.HasReady() {
 			return

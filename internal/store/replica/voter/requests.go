@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,10 +18,11 @@ var errNotLeader = errors.New("this member does not lead the ledger")
 
 // request is a proposal or a read.
 type request struct {
-	ctx   context.Context // Ends when nobody waits for the answer.
-	data  []byte
-	reply func([]byte) // It must not block.
-	index uint64       // Of the proposal's entry, or the one that a read must see.
+	ctx     context.Context // Ends when nobody waits for the answer.
+	data    []byte
+	reply   func([]byte) // It must not block.
+	index   uint64       // Of the proposal's entry, or the one that a read must see.
+	askedAt time.Time
 	// When the proposal was given to Raft, and how many bytes were unapplied with it.
 	admittedAt time.Time
 	ahead      int
@@ -32,7 +34,10 @@ type proposals struct {
 	admitted         []request // Given to Raft, which has yet to say where it put them.
 	placed           []request // In the log, in order.
 	queued, backlog  int       // Bytes that wait for the log, and that wait in it for a majority.
-	window           window
+	// Since leftSince, each group has left batches behind. See noteLeft.
+	leftSince time.Time
+	behind    time.Duration
+	window    window
 }
 
 func (p *proposals) add(r request, urgent bool) {
@@ -48,7 +53,11 @@ func (p *proposals) add(r request, urgent bool) {
 func (p *proposals) admit(node *raft.RawNode, room func(joining bool) int, applying int) {
 	p.urgent = p.take(p.urgent, applying, math.MaxInt)
 	if used := p.backlog + applying; len(p.ordinary) > 0 && used < p.window.size() {
+		waiting := len(p.ordinary)
 		p.ordinary = p.take(p.ordinary, applying, used+min(p.window.size()-used, room(len(p.admitted) > 0)))
+		if len(p.ordinary) < waiting {
+			p.noteLeft(time.Now())
+		}
 	}
 	if len(p.admitted) == 0 {
 		return
@@ -61,6 +70,17 @@ func (p *proposals) admit(node *raft.RawNode, room func(joining bool) int, apply
 	if err := node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries}); err != nil {
 		panic(err)
 	}
+}
+
+// noteLeft follows a group. The leader is behind by the wait of the batches that it has left, but by no more than it has
+// been leaving some: what a stall has gathered soon goes.
+func (p *proposals) noteLeft(now time.Time) {
+	if len(p.ordinary) == 0 {
+		p.leftSince, p.behind = time.Time{}, 0
+		return
+	}
+	p.leftSince = cmp.Or(p.leftSince, now)
+	p.behind = min(now.Sub(p.ordinary[0].askedAt), now.Sub(p.leftSince))
 }
 
 func (p *proposals) take(waiting []request, applying, limit int) []request {

@@ -27,18 +27,21 @@ type session struct {
 	machine replica.Machine // Only to vet batches.
 	ctx     context.Context
 	end     context.CancelFunc
-	outbox  wire.Outbox
+	voice
 	window  *semaphore.Weighted
 	term    atomic.Uint64 // That of its first request.
 	pending atomic.Int64
-	beat    *time.Timer
+	timer   *time.Timer // For the next beat.
 	// urgent says that it is the client's lane for urgent requests, which each server's heartbeats show.
 	urgent bool
 	spare  []byte // The last batch that was vetted.
 }
 
 func (v *Voter) serveClient(ctx context.Context, conn *wire.Conn) error {
-	s := &session{core: v.core, machine: v.config.State.machine, outbox: wire.NewOutbox(), window: semaphore.NewWeighted(sessionWindow), beat: time.NewTimer(time.Hour)}
+	s := &session{
+		core: v.core, machine: v.config.State.machine, voice: voice{outbox: wire.NewOutbox(), crowd: &v.crowd},
+		window: semaphore.NewWeighted(sessionWindow), timer: time.NewTimer(time.Hour),
+	}
 	s.ctx, s.end = context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -66,21 +69,25 @@ func (s *session) sendBeat() { s.outbox.Add(wire.Frame{Kind: wire.Beat}) }
 
 func (s *session) submit(frame wire.Frame) error {
 	size := int64(min(cost(frame.Body), sessionWindow))
+	askedAt := time.Now()
+	silence := s.hear(frame, askedAt)
 	if s.pending.Add(1) == 1 {
-		s.beat.Reset(wire.BeatEvery)
+		s.timer.Reset(silence)
 	}
 	if err := s.window.Acquire(s.ctx, size); err != nil {
 		return err
 	}
 	id := frame.ID
-	r := request{ctx: s.ctx, data: frame.Body, reply: func(result []byte) {
-		s.outbox.Add(wire.Frame{Kind: wire.Result, ID: id, Body: result})
+	r := request{ctx: s.ctx, data: frame.Body, askedAt: askedAt, reply: func(result []byte) {
+		sooner := s.answer(wire.Frame{Kind: wire.Result, ID: id, Body: result}, askedAt)
 		s.window.Release(size)
 		if s.pending.Add(-1) == 0 {
-			s.beat.Stop()
+			s.timer.Stop()
 			if s.pending.Load() > 0 { // The next request has set the timer meanwhile.
-				s.beat.Reset(wire.BeatEvery)
+				s.timer.Reset(wire.BeatEvery)
 			}
+		} else if sooner {
+			s.timer.Reset(wire.BeatEvery)
 		}
 	}}
 	s.term.CompareAndSwap(0, s.core.Status().Term)
@@ -132,10 +139,9 @@ func (s *session) inform() {
 				return
 			case <-status.Changed:
 				changed = true
-			case <-s.beat.C:
+			case <-s.timer.C:
 				if s.pending.Load() > 0 {
-					s.sendBeat()
-					s.beat.Reset(wire.BeatEvery)
+					s.timer.Reset(s.beat())
 				}
 			}
 		}

@@ -27,7 +27,21 @@ const (
 	Result Kind = iota + 16
 	News        // A Leadership, at first and at each change.
 	Beat        // The member still reads or works on a request from this connection.
+	Pacing      // A Pace, whenever it has changed much. Only a client whose requests are Paced gets any.
 )
+
+// Paced is set in the IDs of a client's ordinary requests, if it knows Pacing. An older member only sends them back.
+const Paced uint64 = 1 << 63
+
+// Pace is what a leader asks of one connection, and tells it, until the next.
+type Pace struct {
+	// Quiet is how much longer than BeatEvery the leader may be silent. A commit between sites would cost several beats.
+	Quiet time.Duration `cbor:"1,keyasint,omitempty" level:"5"`
+	// Apart is how long the client should leave between its writes, so that requests share packets.
+	Apart time.Duration `cbor:"2,keyasint,omitempty" level:"5"`
+	// Behind is how long ordinary batches wait for want of room, and have done so. A stall does not count.
+	Behind time.Duration `cbor:"3,keyasint,omitempty" level:"5"`
+}
 
 // Frames between members.
 const (

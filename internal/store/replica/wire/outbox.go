@@ -2,18 +2,32 @@ package wire
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/queue"
 )
 
 // Outbox sends frames for callers that must not block. They bound how many they have under way.
-type Outbox struct{ frames *queue.Queue[Frame] }
+type Outbox struct {
+	frames *queue.Queue[Frame]
+	apart  *atomic.Int64
+}
 
 // NewOutbox returns an empty outbox.
-func NewOutbox() Outbox { return Outbox{queue.New[Frame]()} }
+func NewOutbox() Outbox { return Outbox{queue.New[Frame](), new(atomic.Int64)} }
 
-// Add queues a frame.
-func (o Outbox) Add(frame Frame) { o.frames.Add(frame, queue.NoLimit) }
+// Add queues frames.
+func (o Outbox) Add(frames ...Frame) {
+	for _, frame := range frames {
+		o.frames.Put(frame, queue.NoLimit)
+	}
+	o.frames.Wake()
+}
+
+// KeepApart has so much time pass between two writes.
+func (o Outbox) KeepApart(apart time.Duration) { o.apart.Store(int64(apart)) }
 
 // Drain sends all that waits in one write, again and again. It closes the connection when that fails or ctx ends.
 func (o Outbox) Drain(ctx context.Context, conn *Conn) {
@@ -30,5 +44,8 @@ func (o Outbox) Drain(ctx context.Context, conn *Conn) {
 			return
 		}
 		clear(frames)
+		if apart := time.Duration(o.apart.Load()); apart > 0 && len(frames) > 0 {
+			clock.Pause(ctx, apart)
+		}
 	}
 }

@@ -48,6 +48,8 @@ type SessionConfig struct {
 	// OnFenced is called when the ledger refuses the incarnation, which must then end whatever the root store says.
 	OnFenced func()
 	Reserve  *Reserve // Optional.
+	// Behind, if set, says how long ordinary batches have had to wait for room in the log.
+	Behind func() time.Duration
 	// Turns, if set, gathers the usual requests of each turn of a busy loop.
 	Turns *loop.Turns
 }
@@ -72,6 +74,14 @@ func NewSession(ctx context.Context, cfg SessionConfig) *Session {
 
 // Crowded reports whether only emergency calls may be admitted.
 func (s *Session) Crowded() bool { return s.cfg.Reserve != nil && s.cfg.Reserve.Reached() }
+
+// Behind returns how far the ledger is behind with the whole cluster's ordinary writes. Slow disks and stalls do not count.
+func (s *Session) Behind() time.Duration {
+	if s.cfg.Behind == nil {
+		return 0
+	}
+	return s.cfg.Behind()
+}
 
 // Submit never blocks, and is done with the command when it returns. It calls done once, from any goroutine, with the
 // true outcome; done must not block. After store.ErrFenced or store.ErrClosed the outcome is not known.

@@ -198,7 +198,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 	root, began := in.session, time.Now()
 	session := ledger.NewSession(in.ctx, ledger.SessionConfig{
 		Log: in.node.ledger, Self: in.self.Incarnation, Run: rand.Uint64() | 1, Uptime: func() time.Duration { return time.Since(began) }, OnFenced: in.end,
-		Reserve: &in.node.reserve, Turns: in.turns,
+		Reserve: &in.node.reserve, Behind: in.node.ledger.Behind, Turns: in.turns,
 	})
 	guard := auth.NewGuard(in.node.secret, in.self.Incarnation)
 	guard.Log, in.guard = in.log, guard

@@ -124,7 +124,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	})
 	loop.Every(cfg.Loop, dispatch.SweepEvery, s.queues.Sweep)
 	loop.Every(cfg.Loop, admission.TickEvery, func() {
-		s.admission.SetServers(len(s.env.View.Servers))
+		s.admission.SetLedger(len(s.env.View.Servers), cfg.Ledger.Behind())
 		s.admission.Tick(cfg.Loop.Now())
 	})
 	return s

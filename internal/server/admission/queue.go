@@ -192,11 +192,11 @@ func (q *Queue) SetSwamped(swamped bool, now time.Time) {
 	q.change(now, func() { q.swamped = swamped })
 }
 
-// SetServers says how many share the ledger.
-func (q *Queue) SetServers(n int) {
+// SetLedger says how many servers share the ledger, and how far behind it is with their writes.
+func (q *Queue) SetLedger(servers int, behind time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.window.ration.servers = n
+	q.window.ration.servers, q.window.ration.behind = servers, behind
 }
 
 // Tick refuses the calls that have waited too long.

@@ -6,53 +6,46 @@ import (
 )
 
 const (
-	// A ration aims at set-ups of slowSetUp. It begins once they have queued for queuedFor on end. A stall passes sooner.
-	slowSetUp, queuedFor = 1200 * time.Millisecond, time.Second
+	// A ration begins once the ledger is farBehind, and is cut for as long as it is over littleBehind.
+	farBehind, littleBehind = 500 * time.Millisecond, 200 * time.Millisecond
 	// However slow the ledger is, the cluster may have leastInCluster calls in set-up, and each server leastRation.
 	leastInCluster, leastRation = 256, 4
 	// rationedWait bounds a call's wait meanwhile, since its set-up needs the rest of its Patience.
 	rationedWait = 250 * time.Millisecond
+	// A ration grows quickly once the ledger has kept up for so many set-ups in a row, and for calmTime.
+	calmSetUps = 4
 )
 
 // ration bounds a window while the ledger is the cluster's limit. No window could: a server's own calls are too small a part of
-// that queue. Each server cuts its ration by a quarter or more while set-ups are slow and else adds one, so the shares even out as TCP's do.
+// that queue, and a slow set-up does not tell a queue from slow disks. So the ledger's leader says how far behind it is. Once for
+// each set-up's time, a server then cuts its ration or else adds one, and the shares even out as TCP's do.
 type ration struct {
-	size                   int // 0 for no bound.
-	servers                int
-	quickest               time.Duration // Of the slow set-ups since the last that were not.
-	queuedSince, changedAt time.Time
+	size                int // 0 for no bound.
+	servers             int
+	behind              time.Duration
+	setUp               time.Duration // The mean time of the last that finished.
+	behindAt, changedAt time.Time
 }
 
 func (r *ration) allows(inSetUp int) bool { return r.size == 0 || inSetUp < r.size }
 
-// adjust takes the mean time of the set-ups that have just finished.
+// adjust takes the mean time of the set-ups that have just finished, or 0 if none has.
 func (r *ration) adjust(now time.Time, mean time.Duration, inSetUp int) {
-	felt := now.Sub(r.changedAt) >= mean // Those began after the last change.
+	r.setUp = cmp.Or(mean, r.setUp)
+	felt := now.Sub(r.changedAt) >= r.setUp // Those began after the last change.
 	switch {
-	case mean >= slowSetUp:
-		if queued := r.queued(now, mean); felt && (r.size > 0 || queued) {
+	case r.size == 0 && r.behind < farBehind:
+	case r.behind > littleBehind:
+		if r.behindAt = now; felt || r.size == 0 {
+			kept := min(max(1-r.behind.Seconds()/max(r.setUp, r.behind).Seconds(), 0.5), 0.85)
 			least := max(leastRation, leastInCluster/max(r.servers, 1))
-			r.size, r.changedAt = max(least, min(cmp.Or(r.size, inSetUp), inSetUp)*int(min(slowSetUp, mean*3/4))/int(mean)), now
+			r.size, r.changedAt = max(least, int(float64(min(cmp.Or(r.size, inSetUp), inSetUp))*kept)), now
 		}
-		return
-	case r.size == 0:
-	case mean < slowSetUp/3:
-		r.size += 1 + r.size/10
+	case now.Sub(r.behindAt) > max(calmSetUps*r.setUp, calmTime):
+		if r.size += 1 + r.size/10; r.size > mostSize {
+			r.size = 0
+		}
 	case felt:
 		r.size, r.changedAt = r.size+1, now
 	}
-	if r.quickest, r.queuedSince = 0, (time.Time{}); r.size > mostSize {
-		r.size = 0
-	}
-}
-
-// queued reports whether slow set-ups wait behind others. Slow disks alone keep them as slow as they began, and no ration would help.
-func (r *ration) queued(now time.Time, mean time.Duration) bool {
-	r.quickest = min(cmp.Or(r.quickest, mean), mean)
-	if mean < min(max(2*slowSetUp, r.quickest*3/2), Patience*7/8) {
-		r.queuedSince = time.Time{}
-		return false
-	}
-	r.queuedSince = cmp.Or(r.queuedSince, now)
-	return now.Sub(r.queuedSince) >= queuedFor
 }

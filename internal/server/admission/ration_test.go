@@ -20,8 +20,10 @@ func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) {
 		queues := make([]*Queue, servers)
 		for i := range queues {
 			queues[i] = New()
-			queues[i].SetServers(servers)
-			loop.Every(clock, TickEvery, func() { queues[i].Tick(clock.Now()) })
+			loop.Every(clock, TickEvery, func() {
+				queues[i].SetLedger(servers, max(ledger.freeAt.Sub(clock.Now()), 0))
+				queues[i].Tick(clock.Now())
+			})
 		}
 		offer := func(rate int, lasting time.Duration) *tally {
 			all := &tally{}
@@ -62,7 +64,7 @@ func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) {
 func TestTheOnlyBusyServerIsNotRationedForSlowDisks(t *testing.T) {
 	for _, latency := range []time.Duration{1300 * time.Millisecond, 2 * time.Second, 2800 * time.Millisecond} {
 		s := newServer(1000, latency)
-		s.SetServers(60)
+		s.SetLedger(60, 0)
 		calls := s.offer("tenant", 18, time.Minute)
 		if s.loop.Advance(time.Minute); len(calls.refusals) > 0 {
 			t.Errorf("with saves of %v it refused %d calls", latency, len(calls.refusals))

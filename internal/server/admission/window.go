@@ -61,9 +61,7 @@ func (w *window) leave(id ident.CallID, now time.Time) {
 func (w *window) adjust(now time.Time, overloaded bool) {
 	// Their owner has refused them by now, or was lost.
 	maps.DeleteFunc(w.since, func(_ ident.CallID, since time.Time) bool { return now.Sub(since) > Patience+time.Second })
-	if w.finished > 0 {
-		w.ration.adjust(now, w.took/time.Duration(w.finished), len(w.since)+w.finished)
-	}
+	w.ration.adjust(now, w.took/time.Duration(max(w.finished, 1)), len(w.since)+w.finished)
 	if w.filled && w.finished > 0 {
 		target, mean := min(w.quickest[0], w.quickest[1])+queueing, w.took/time.Duration(w.finished)
 		if mean <= target {

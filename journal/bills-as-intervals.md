@@ -53,10 +53,12 @@ They were written before the fixes had landed, and run against the code without 
 | 30,800 fresh seeds, midway through the work | No bill was outside its doubt. Two had a needless doubt, of which one is fixed, and one seed had [a stale probe](bugs/rare-seeds-of-bills.md). |
 | A recorded load with 5,208 bills, whose hang-ups fell around 14 faults | Four were short with no doubt for [a cut-off holder](bugs/cut-off-holders-stop-taken-for-hang-up.md), and one for [a cancelled phone](bugs/bills-answer-before-held-cancel-billed-nothing.md). One call through a menu ended after its callee, as it should. |
 | The same after those fixes, with slow disks and 4,029 bills | 18 [cancelled callees' legs](bugs/answer-before-any-response-is-read-billed-nothing.md) were wrong, and three transferred calls are [a lead](leads-level-5.md). |
+| After the fixes of those legs, slow disks and 10 faults, with 1,350 bills | None was outside its doubt. |
+| The same with fixed addresses and five lost servers, with 1,473 bills | No leg was outside its doubt. Two phones answered at a lost address, and their legs of 7 and 9 s have a doubt of 32.5 s. The load's judge took them for put through, and so flagged their calls. Both were read, and are right. |
 
 ## What is left
 
-The package has grown from 2,900 lines to about 3,000, and 25 of them still ask whether an end was rerouted. Each of these could become a bound, but stories pin their exact times:
+The package has grown from 2,872 lines to 3,073, and 25 of them still ask whether an end was rerouted. Each of these could become a bound, but stories pin their exact times:
 
 - Three routines date a BYE on UDP: by runs of copies, by one gap, and by two pulses. One could keep the set of ages that fit all proofs and copies.
 - `sentBy` has three cases that bill the middle of 1.5 s and call it exact. As bounds they would add to a late start and give needless doubts, so the start needs the same treatment first.

@@ -8,6 +8,7 @@ Models that had written none of the code saw or read these while they tested c6a
 - Three calls whose blind transfer was under way in a cut of every uplink were 5 to 6 s off by a load's judge, with no doubt. In the one that was read, the call ended with its transferor, as the manual says of a transfer that is not made.
 - On crowded cores, a caller on TCP was billed 1.05 s too long, and in an audit a leg of 0 s was billed 501 ms.
 - A silent end that ignores our BYE now gets a doubt of 41 s, where it had none.
+- On disks of 0.5 to 0.9 s, a carrier's INVITE got both 503 and 200 after a crash, and two pick-ups that got 503 have records that say 404.
 
 ## Clusters
 

@@ -22,6 +22,8 @@
 
 A rerun of the recorded load, with 1,339 bills under nine faults and slow disks, had no leg billed nothing. It showed a fifth way: a leg of 2.3 s was billed 0.5 s. Its anchor had been closed as our CANCEL left and opened again for its 200, and an heir took that for the audio's stopping at our BYE. The simulation's anchors forget all when they are closed, so it could not show this. The anchor now stays open until the final response (`TestCancelledCalleesAnchorListensUntilItsFinalResponse`). I first ruled it out as a witness, which gave a needless doubt in one seed of 2,500, where the network lost a 200 to our BYE.
 
+The seeds 5550208 and 5550386, which also failed before these changes, were fixed with them. In one, audio after our BYE was discounted although a stalled holder had held that BYE. In the other, a start that was 1 s late and the last round trip came to 1.0015 s (`TestSeedsWhoseBillsWereAtTheEdgeOfADoubt`).
+
 **Cost.** A missed call's record comes 4.5 s later where a phone is dead, and that phone's audio port is held for as long. A callee that answers too late costs one more save. Each callee that rang at a lost fixed address has a doubt on its leg, since its 487 goes to that address too.
 
 **What I got wrong.** I first dated the opened bill by the time up to which the call's events had been taken. That is centuries ago while an heir's backlog is unknown, and seed 367 ended a sound call for it. I also tried to give no doubt for a late BYE where the call knew of no fault, to satisfy the judge in [a rare seed](rare-seeds-of-bills.md). Two tests at once had a fault of which the call is not told.

@@ -10,6 +10,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
 )
 
 // stall holds the call up, and then gives it an event that others wait behind.
@@ -144,4 +145,26 @@ func TestOwnerThatDiesAfterTheEndIsNoTakeover(t *testing.T) {
 	w.takeOver()
 	w.clears(a, b)
 	expect(w, "the takeovers", w.recordOf(a).Takeovers, 0)
+}
+
+func TestCalleeThatAnsweredToALostAddressIsClearedThoughItsCallStalls(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	desk := w.phone("100")
+	desk.Flow.Local, desk.flows = address(1), []sip.Flow{{Local: address(1), Remote: desk.Flow.Remote}}
+	w.phone("101").Dial("100")
+	b := w.rings(desk)
+	w.strike(crashFixed)
+	b.Answer()
+	var accepted call.Event
+	w.garble = func(data []byte) []byte {
+		if m := parse(w.t, string(data)); accepted == nil && m.CSeq().MethodName == sipgo.CANCEL {
+			accepted = call.Received{Message: m, Flow: desk.Flow, At: w.now}
+		}
+		return nil
+	}
+	w.await("the CANCEL's response", func() bool { return accepted != nil })
+	w.stallWith(100*time.Millisecond, accepted)
+	w.stall(3 * time.Second)
+	w.wait(time.Second)
+	expect(w, "the callee", b.State, calltest.Down)
 }

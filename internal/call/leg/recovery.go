@@ -290,8 +290,8 @@ func (s Recovery) RestartTimers() {
 	if s.In != nil && !s.In.Expires.IsZero() {
 		s.In.AwaitAck(s.Now)
 	}
-	if s.Out != nil {
-		restart(&s.Out.Timer)
+	if out := s.Out; out != nil && (!out.ViaGone || out.Phase != Cancelled || len(s.Queue) > 0) { // Else it waits for no response.
+		restart(&out.Timer)
 	}
 	s.Queue.Prolong(s.Now)
 	for _, f := range s.Unwanted {

@@ -92,7 +92,7 @@ func (p *pace) lend(n int, silent bool, now time.Time) (turns []time.Time) {
 	}
 	urgency := session.Patient
 	if silent {
-		urgency, p.yieldUntil = session.Silent, now.Add(borrowEvery+turnLife)
+		urgency, p.yieldUntil = session.Silent, now.Add(yieldTime)
 	}
 	if p.unclaimed(now) < 0 || p.waitsFrom(urgency) > 0 || p.yields(urgency, now) {
 		return nil

@@ -16,6 +16,8 @@ const (
 	paceSpan = time.Second * 21 / 20
 	// turnLife is how long a turn is kept for a call that has been woken, and how long one that has been lent can be used.
 	turnLife = 100 * time.Millisecond
+	// yieldTime is how long after one end without audio the next is expected. It outlasts the wait between two requests for turns.
+	yieldTime = borrowEvery + turnLife
 	// placeKept is how long a call that has been woken and is busy may still go first.
 	placeKept = 5 * time.Second
 )
@@ -31,7 +33,7 @@ type pace struct {
 	lines   [session.Urgencies][]session.Ticket // The next first.
 	waiting map[session.Ticket]session.Urgency  // Those in the lines.
 	woken   map[session.Ticket]time.Time        // Those that have left them, and have yet to come for their turn.
-	// yieldUntil is how long the turns are left to another server's ends without audio.
+	// yieldUntil is how long the turns are left to ends without audio: another server's, or those that are still being claimed.
 	yieldUntil time.Time
 	next       loop.Timer
 	nextAt     time.Time
@@ -51,7 +53,9 @@ func (m *Manager) Pace(ticket session.Ticket, urgency session.Urgency, now time.
 		delete(p.waiting, ticket)
 	}
 	_, woken := p.woken[ticket]
-	delete(p.woken, ticket)
+	if delete(p.woken, ticket); !woken && urgency == session.Silent {
+		p.yieldUntil = now.Add(yieldTime)
+	}
 	if (woken || p.waitsFrom(urgency) == 0 && !p.yields(urgency, now) && p.unclaimed(now) > 0) && p.take(now) {
 		return now
 	}

@@ -158,3 +158,18 @@ func TestEndsStopWaitingWhenTheLimitIsLifted(t *testing.T) {
 		t.Errorf("%d ends wait", len(w.asks))
 	}
 }
+
+func TestEndsWithAudioLeaveTheFirstTurnsToThoseThatAreStillBeingClaimed(t *testing.T) {
+	const share = 10
+	w, spec := limited(t, servers*share)
+	for range share {
+		for server := range servers {
+			w.reinvite(server, spec, session.Silent, 1)
+			w.reinvite(server, spec, session.Patient, 2)
+		}
+		w.Advance(50 * time.Millisecond)
+	}
+	if w.wantRate(spec, 1.2); w.lastOf[session.Silent].Sub(w.began) > share*50*time.Millisecond {
+		t.Errorf("the last end without audio had its turn after %v", w.lastOf[session.Silent].Sub(w.began))
+	}
+}

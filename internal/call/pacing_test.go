@@ -2,12 +2,14 @@ package call_test
 
 import (
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call"
+	"stayline/internal/media"
 	"stayline/internal/sip/session"
 )
 
@@ -87,4 +89,19 @@ func TestReinvitesAnswerTheChallengeThatAnotherCallHasDrawn(t *testing.T) {
 		expect(w, "the re-INVITEs", invites, want)
 		expect(w, "those that were accepted", len(counts), 3)
 	}
+}
+
+// Its silence would be taken for a cut, and cost it another re-INVITE and its server the trunk's new calls.
+func TestACarrierIsNotAwaitedAtAnAnchorOfWhichItHasNotBeenTold(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	w.connect(w.phone("100"), outside, w.carrier("first"))
+	awaited := func() bool {
+		return slices.ContainsFunc(w.calls()[0].machine.Anchors(), func(spec media.Spec) bool { return spec.Awaited })
+	}
+	w.turnEvery, w.lastTurn = time.Second, w.now.Add(4*time.Second)
+	w.strike(crashFixed)
+	w.wait(4 * time.Second)
+	expect(w, "whether it is awaited before its turn", awaited(), false)
+	w.wait(2 * time.Second)
+	expect(w, "whether it is awaited afterwards", awaited(), true)
 }

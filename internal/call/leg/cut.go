@@ -82,9 +82,10 @@ func (s Side) mayBeTried() bool {
 	return s.View.Level >= level.Four && s.awaited() && s.Out == nil && s.Life.Touch() == liveness.InTouch
 }
 
-// awaited reports whether the end is a carrier that should be sending audio.
+// awaited reports whether the end is a carrier that should be sending audio to its anchor.
 func (l *Leg) awaited() bool {
-	return l.Trunk != "" && l.State == Up && l.Session.Remote.Known() && l.Session.Remote.Direction == sdp.SendRecv && !l.Faxing()
+	told := l.Session.Local.RTP.Port() == l.Audio.Anchor.Port() // The description may have the address's public name.
+	return told && l.Trunk != "" && l.State == Up && l.Session.Remote.Known() && l.Session.Remote.Direction == sdp.SendRecv && !l.Faxing()
 }
 
 func (s Side) missedAt(ip netip.Addr) bool {

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/plan"
 )
@@ -69,7 +70,7 @@ func (t *Takeover) list(l *loss, share plan.Share) {
 }
 
 // takeShare reopens the audio of all of this server's share before it claims any. The calls whose audio waits for
-// a re-INVITE are claimed first, and the others a moment later.
+// a message are claimed first, and the others a moment later.
 func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	l.resweep.Start(t.Loop, sweepEvery, t.Reconcile)
 	if found == nil {
@@ -88,6 +89,8 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	if mine := now.Share(t.Self, l.account.Lost); l.taken != nil && l.taken.Covers(mine) {
 		l.taken = &mine
 	}
+	// A standby may lack what was saved last, and a call that rings may have been answered since.
+	slices.SortStableFunc(share, func(a, b callstore.Listed) int { return b.Summary.SavedAt.Compare(a.Summary.SavedAt) })
 	for i := range share {
 		if t.do.Revise != nil {
 			t.do.Revise(&share[i])
@@ -100,11 +103,14 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 			continue
 		}
 		b := t.inherit(l, o.Owned)
-		b.Paced = !o.Summary.Answered || !t.Plan.NeedsNewAnchor(o.Summary)
+		b.Paced = !o.Summary.Answered || !t.Plan.NeedsNewAnchor(o.Summary) && !slices.ContainsFunc(o.Anchors, undescribed)
 		bids = append(bids, &pending{Bid: b, listed: o})
 	}
 	t.claimDelivered(l, bids)
 }
+
+// undescribed reports whether an anchor's end has yet to say where its audio is, as in the ACK to a late offer.
+func undescribed(spec media.Spec) bool { return !spec.Remote.IsValid() }
 
 // inherit counts a lost server's call as this server's until the bid for it is settled.
 func (t *Takeover) inherit(l *loss, owned cluster.Owned) Bid {

@@ -14,7 +14,9 @@ import (
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger"
+	"stayline/internal/media"
 )
 
 // tally is a pair of logs that hold one call, commit nothing, and note which survivors ask them for what.
@@ -149,5 +151,37 @@ func TestAGrantorsFastClockDoesNotDateALossBeforeItsLastHeartbeat(t *testing.T) 
 	l := &loss{account: cluster.Takeover{ReportedAt: heartbeat.Add(outage), Unheard: outage * 108 / 100}}
 	if at := l.stoppedAt(heartbeat, 80*time.Millisecond); !at.Equal(heartbeat) {
 		t.Errorf("it is taken to have stopped %v before that", heartbeat.Sub(at))
+	}
+}
+
+func TestTheCallsThatChangedLastAreReopenedAndClaimedFirst(t *testing.T) {
+	const lost, self = ident.Incarnation(1), ident.Incarnation(2)
+	anchor := netip.MustParseAddrPort("192.0.2.2:10000")
+	view, loop := parttest.View(2), looptest.New()
+	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+	view.Addresses = map[netip.Addr]cluster.Address{anchor.Addr(): {IP: anchor.Addr(), Holder: self}}
+	s, listing := survivor(loop, view, tally{self: self}), &callstore.Listing{LastAlive: loop.Now()}
+	for _, age := range []time.Duration{time.Minute, 50 * time.Millisecond, 5 * time.Second} {
+		summary := cluster.CallSummary{Answered: true, SavedAt: loop.Now().Add(-age)}
+		owned := cluster.Owned{ID: ident.CallID(age.String()), Owner: lost, Via: anchor.Addr(), Summary: summary}
+		spec := media.Spec{Anchor: anchor}
+		if age > time.Second { // The newest lacks its ACK.
+			spec.Remote = netip.MustParseAddrPort("198.51.100.1:4000")
+		}
+		listing.Calls = append(listing.Calls, callstore.Listed{Owned: owned, Anchors: []media.Spec{spec}})
+	}
+	var reopened, claimed []ident.CallID
+	s.do.Order = func(order peer.ToHolder) { reopened = append(reopened, order.Call) }
+	s.do.Claim = func(bids []Bid) {
+		for _, b := range bids {
+			if !b.Paced {
+				claimed = append(claimed, b.Was.ID)
+			}
+		}
+	}
+	s.NoteFences()
+	s.takeShare(s.lost[lost], listing)
+	if !slices.Equal(reopened, []ident.CallID{"50ms", "5s", "1m0s"}) || !slices.Equal(claimed, reopened[:1]) {
+		t.Errorf("it reopens %v, and hurries %v", reopened, claimed)
 	}
 }

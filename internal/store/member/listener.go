@@ -58,7 +58,7 @@ func (l *peerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &peerConn{Conn: socket, socket: socket, listener: l, from: socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()}
+	c := &peerConn{Conn: socket, socket: socket, bbr: rawconn.ChooseBBR(socket), listener: l, from: socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.conns[c] = struct{}{}
@@ -81,6 +81,7 @@ func (l *peerListener) resetStuck(from netip.Addr) {
 type peerConn struct {
 	net.Conn
 	socket   *net.TCPConn
+	bbr      *rawconn.BBR
 	listener *peerListener
 	from     netip.Addr
 }
@@ -92,6 +93,7 @@ func (c *peerConn) Read(data []byte) (int, error) {
 
 func (c *peerConn) Write(data []byte) (int, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout))
+	c.bbr.SkipProbe()
 	return c.Conn.Write(data)
 }
 

@@ -51,11 +51,11 @@ type Frame struct {
 
 // Conn may have one reader and one writer at a time.
 type Conn struct {
-	secure   *tls.Conn
-	in       *bufio.Reader
-	out      *bufio.Writer
-	reads    atomic.Uint64
-	bbrSince time.Time // The writer's. It is zero without BBR.
+	secure *tls.Conn
+	in     *bufio.Reader
+	out    *bufio.Writer
+	reads  atomic.Uint64
+	bbr    *rawconn.BBR
 }
 
 type countingReader struct {
@@ -71,7 +71,7 @@ func (r countingReader) Read(data []byte) (int, error) {
 func newConn(secure *tls.Conn) *Conn {
 	c := &Conn{secure: secure, out: bufio.NewWriterSize(secure, bufferSize)}
 	c.in = bufio.NewReaderSize(countingReader{secure, &c.reads}, bufferSize)
-	c.bearLoss()
+	c.bbr = rawconn.ChooseBBR(secure.NetConn().(*net.TCPConn))
 	return c
 }
 
@@ -169,7 +169,7 @@ func (c *Conn) Progress() uint64 { return c.reads.Load() }
 
 // Write buffers a frame. The next Send reports any error.
 func (c *Conn) Write(frame Frame) {
-	c.skipProbe()
+	c.bbr.SkipProbe()
 	header := binary.BigEndian.AppendUint32(c.out.AvailableBuffer(), uint32(len(frame.Body)))
 	_, _ = c.out.Write(binary.BigEndian.AppendUint64(append(header, byte(frame.Kind)), frame.ID))
 	_, _ = c.out.Write(frame.Body)

@@ -17,30 +17,6 @@ func (c *Conn) control(use func(fd int) error) error {
 	return rawconn.Control(raw, use)
 }
 
-// restartEvery is well within the 10 s after which BBR would measure the round trip again.
-const restartEvery = 4 * time.Second
-
-// bearLoss chooses BBR, if the kernel has it. Linux's usual CUBIC takes each lost packet for a full link: with one in a
-// thousand lost it carries about 1 MB a second between sites.
-func (c *Conn) bearLoss() {
-	if c.chooseCongestion("bbr") == nil {
-		c.bbrSince = time.Now()
-	}
-}
-
-// skipProbe keeps BBR from sending only four segments a round trip for 200 ms, as it does every 10 s, and so whenever an
-// idle connection is suddenly needed. Choosing it anew restarts that clock, and keeps the congestion window.
-// journal/ledger-window.md has the gain.
-func (c *Conn) skipProbe() {
-	if !c.bbrSince.IsZero() && time.Since(c.bbrSince) > restartEvery && c.chooseCongestion("reno") == nil {
-		c.bearLoss()
-	}
-}
-
-func (c *Conn) chooseCongestion(name string) error {
-	return c.control(func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) })
-}
-
 // MarkBulk keeps what this end sends out of a network's queue for audio.
 func (c *Conn) MarkBulk() {
 	_ = c.control(func(fd int) error {

@@ -205,7 +205,7 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 		case g.last.Surrendered:
 			found.Lapsed = append(found.Lapsed, inc)
 		case now >= c.witnessedUntil:
-		case c.reached(now, max(g.lapsesAt(c.witnessedFrom, leeway), c.awaitedUntil(g, wait))):
+		case c.reached(now, max(g.lapsesAt(leeway), c.graceEnd(g, leeway), c.awaitedUntil(g, wait))):
 			found.Lapsed = append(found.Lapsed, inc)
 		default:
 			if g.last.Asking && c.reached(now, g.askingSince.Add(c.slack)) {
@@ -271,6 +271,14 @@ func (c *GrantorCore) witnessed(now clock.Boot) time.Duration {
 	return c.witnessedBefore + min(now, c.witnessedUntil).Sub(c.witnessedFrom)
 }
 
+// graceEnd is when the grantor may believe a server's silence after a break. It must have been a witness for Cautious since
+// the break, and for the server's whole lease in all. A bare majority would otherwise begin a long lease anew at each hiccup of any one.
+func (c *GrantorCore) graceEnd(g *grant, leeway time.Duration) clock.Boot {
+	whole := max(g.last.Lease, Cautious) + leeway
+	inAll := c.witnessedFrom.Add(max(g.last.Base, Cautious, min(whole, g.witnessed+whole-c.witnessedBefore)))
+	return max(inAll, g.assumedLoans.Add(whole)) // Until then it was this grantor that kept the server from a lease.
+}
+
 // awaitedUntil is when the grantor will have witnessed so long a wait for the server. One that is still starting has
 // the slack besides, since it renews only once its own process has got that far.
 func (c *GrantorCore) awaitedUntil(g *grant, wait time.Duration) clock.Boot {
@@ -326,15 +334,13 @@ func (g *grant) end() clock.Boot {
 	return max(g.until, g.assumed)
 }
 
-// lapsesAt is when to report the server, given that the grantor has been a sound witness since from.
-func (g *grant) lapsesAt(from clock.Boot, leeway time.Duration) clock.Boot {
+// lapsesAt is when to report the server, if the grantor has long been a sound witness.
+func (g *grant) lapsesAt(leeway time.Duration) clock.Boot {
 	at := g.until
 	if g.lackingSince != 0 {
 		at = min(at, g.lackingSince.Add((g.last.Lease+leeway)/2))
 	}
-	grace := max(g.last.Lease, Cautious)
-	from = max(from, g.assumedLoans) // Until then it was this grantor that kept the server from a lease.
-	return max(at.Add(leeway), g.excusedUntil, from.Add(grace+leeway), g.heldAt.Add(g.last.Patience))
+	return max(at.Add(leeway), g.excusedUntil, g.heldAt.Add(g.last.Patience))
 }
 
 // suspectAt is when half the lease has passed in silence.

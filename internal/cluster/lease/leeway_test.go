@@ -81,3 +81,18 @@ func TestLeewayCostsNoTakeoverOfALoneServer(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Two of the three grantors are a bare majority, as the three of five are that a lost site leaves.
+func TestAGrantorsHiccupsDoNotBeginALongLeaseAnew(t *testing.T) {
+	b := afterAStall(t, level.Highest)
+	b.stall(400*step, stalled)
+	b.run(time.Second)
+	b.freeze(true, 2, stalled)
+	b.storeHangs = true // Nobody else is in question.
+	clear(b.machines[3].verdicts)
+	for began := b.now; b.machines[3].verdicts[about{Reported, stalled + 1}] == 0; b.run(Cautious + 60*step) {
+		if b.stall(60*step, 1); b.now.Sub(began) > 2*Longest(Default) {
+			t.Fatal("it has not been reported")
+		}
+	}
+}

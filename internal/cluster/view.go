@@ -70,6 +70,7 @@ type Server struct {
 	Misses []string `cbor:"195,keyasint,omitempty" level:"3"`
 	// Doubts names the trunks whose audio it anchors, and whose carriers have stopped answering it.
 	Doubts []string `cbor:"230,keyasint,omitempty" level:"4"`
+	Load   Load     `cbor:"52,keyasint,omitzero" level:"5"`
 	// Tries, while its ends are silent, counts the holders in a row that have found them so.
 	Tries uint8          `cbor:"183,keyasint,omitzero" level:"2"`
 	Rev   store.Revision `cbor:"-"`

@@ -110,7 +110,7 @@ func (q *ListDealt) answer(s *State) Share {
 			ids = slices.AppendSeq(ids, maps.Keys(filed))
 		} else if slices.Contains(q.Dealt, via) {
 			for id := range filed {
-				if q.Among.To(id) == q.To {
+				if q.Among.Gives(id, q.To) {
 					ids = append(ids, id)
 				}
 			}

@@ -17,6 +17,8 @@ type Vitals struct {
 	Swamped bool
 	// MixersFull says that it has all the seats that it can mix.
 	MixersFull bool
+	// Anchors is how many relay audio.
+	Anchors int
 }
 
 // LinkQuality is that of the round trip to another server.

@@ -142,6 +142,7 @@ func (r *Relay) open(a *anchor, spec *media.Spec) error {
 	if opens {
 		r.recall(a)
 		openAnchors.Inc()
+		r.relaying.Add(1)
 		r.busy.set(a.at, true)
 	}
 	r.followHandshake(a)
@@ -193,6 +194,7 @@ func (r *Relay) remove(a *anchor) {
 func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 	if a.state == installed {
 		openAnchors.Dec()
+		r.relaying.Add(-1)
 	}
 	delete(r.playing, a)
 	r.busy.set(a.at, next != resting)

@@ -142,7 +142,7 @@ func (w *worker) probed(e *link.Entry) {
 // Vitals may be called from any goroutine.
 func (r *Relay) Vitals() media.Vitals {
 	vitals := media.Vitals{
-		Links: map[ident.Incarnation]media.LinkQuality{}, MixersFull: r.mixers.full(),
+		Links: map[ident.Incarnation]media.LinkQuality{}, MixersFull: r.mixers.full(), Anchors: int(r.relaying.Load()),
 		Late: r.hunger.late.Load(), Starved: r.hunger.starved.Load(), Swamped: r.hunger.swamped.Load(),
 	}
 	r.prober.mu.Lock()

@@ -98,8 +98,9 @@ type Relay struct {
 	loans     map[netip.Addr]loan            // See Lend.
 	inherited map[netip.AddrPort]ident.Epoch // See passReserve.
 	anchors   engine.Table[anchor]
-	busy      busyPorts // Neither free nor resting.
-	taken     busyPorts // Not free.
+	relaying  atomic.Int64 // How many of them are installed.
+	busy      busyPorts    // Neither free nor resting.
+	taken     busyPorts    // Not free.
 	// speakers holds the streams that each port last had, long after its anchors are gone.
 	speakers engine.Table[latch.Speakers]
 	// pausingUntil has the trunks that suppress silence. Only the sweep uses it.

@@ -122,7 +122,7 @@ func (l *Links) Check() {
 	if vitals.Starved || slices.ContainsFunc(health.Links, l.mayBeOwnFault) {
 		l.Entry.TroubledAt = l.Now()
 	}
-	l.Entry.Links, l.Entry.MixersFull = health, vitals.MixersFull
+	l.Entry.Links, l.Entry.MixersFull, l.Entry.Anchors = health, vitals.MixersFull, vitals.Anchors
 	l.late, l.swamped = vitals.Late, vitals.Swamped
 	l.replace()
 }

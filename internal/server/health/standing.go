@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -45,8 +46,9 @@ type Findings struct {
 	Unrouted string
 	// Stored says that the store has taken a heartbeat of this incarnation.
 	Stored bool
-	// MixersFull is the relay's.
+	// MixersFull and Anchors are the relay's.
 	MixersFull bool
+	Anchors    int
 	// NoStandby follows from the audio engine.
 	NoStandby bool
 }
@@ -77,6 +79,7 @@ func (e *Entry) Publish() {
 	self.Ends, self.ProbesWork, self.Reaches = e.Ends, e.ProbesWork, e.Reaches
 	self.Misses, self.Doubts = slices.Sorted(maps.Keys(e.Misses)), e.Doubts
 	self.MixersFull, self.Unrouted, self.NoStandby = e.MixersFull, e.Unrouted, e.NoStandby
+	self.Load = e.load(was.Load)
 	if self.Tries = 0; e.Ends.Silent() {
 		self.Tries = e.Tries + 1
 	}
@@ -99,6 +102,15 @@ func (e *Entry) Publish() {
 		}
 		e.Root.Write(cluster.Update(self))
 	}
+}
+
+// load changes seldom, since every node reads each write, and never in a takeover, whose deal it would change.
+func (e *Entry) load(was cluster.Load) cluster.Load {
+	now := was.Follow(e.Anchors)
+	if now == was || e.View.Level < level.Five || e.Slack > 0 || slices.ContainsFunc(e.View.SortedServers(), func(s cluster.Server) bool { return s.Fenced }) {
+		return was
+	}
+	return now
 }
 
 // addsTo reports whether the links' findings are worth a write.

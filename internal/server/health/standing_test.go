@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -63,6 +64,24 @@ func TestFindingsThatKeepChangingInACommonStallAreSeldomPublished(t *testing.T) 
 		}
 		if writes != want {
 			t.Errorf("%d writes with a slack of %v, want %d", writes, slack, want)
+		}
+	}
+}
+
+func TestALoadIsNotPublishedInATakeoverOrBelowItsLevel(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*cluster.View)
+		want   cluster.Load
+	}{
+		"calm":          {func(*cluster.View) {}, 2000},
+		"in a takeover": {func(v *cluster.View) { v.Servers[2] = cluster.Server{Incarnation: 2, Fenced: true} }, 1000},
+		"at level 4":    {func(v *cluster.View) { v.Level = level.Four }, 1000},
+	} {
+		view := parttest.View(3)
+		c.change(view)
+		entry := &Entry{Env: parttest.Env(looptest.New(), view, 1, parttest.Dead), Findings: Findings{Anchors: 2000}}
+		if got := entry.load(1000); got != c.want {
+			t.Errorf("%s: %d", name, got)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"stayline/internal/cluster"
 )
 
-// Plan is the same for all servers that have the same view. Without, Heirs, Relief and Share are for one goroutine.
+// Plan is the same for all servers that have the same view. Without, Heirs, Relief, Share and Adopter are for one goroutine.
 type Plan struct {
 	view *cluster.View
 	// candidates may be given work, oldest first. It is empty only when no server is live.
@@ -29,6 +29,7 @@ type Plan struct {
 	heirs map[netip.Addr]ident.Incarnation
 
 	shares map[shareOf]Share // shares.go
+	deals  map[string]cluster.Deal
 
 	addresses []cluster.Address // In order.
 	held      map[string]int    // The number of addresses in each site.
@@ -59,7 +60,8 @@ func newPlan(view *cluster.View, addresses []cluster.Address) *Plan {
 	servers := view.SortedServers()
 	plan := &Plan{
 		view: view, addresses: addresses, candidates: candidates(slices.DeleteFunc(slices.Clone(servers), view.BeyondCut)),
-		heirs: map[netip.Addr]ident.Incarnation{}, held: map[string]int{}, without: map[string]*Plan{}, shares: map[shareOf]Share{},
+		heirs: map[netip.Addr]ident.Incarnation{}, held: map[string]int{}, without: map[string]*Plan{},
+		shares: map[shareOf]Share{}, deals: map[string]cluster.Deal{},
 	}
 	if len(plan.candidates) == 0 {
 		return plan

@@ -66,12 +66,11 @@ func (p *Plan) dealt(ip netip.Addr) bool {
 
 // deal returns the servers among which a lost one's calls are dealt.
 func (p *Plan) deal(lost ident.Incarnation) cluster.Deal {
-	near := p.near[p.view.Servers[lost].Place.Site]
-	among := make(cluster.Deal, len(near))
-	for i := range near {
-		among[i] = near[i].Incarnation
+	site := p.view.Servers[lost].Place.Site
+	if p.deals[site] == nil {
+		p.deals[site] = cluster.DealAmong(p.near[site])
 	}
-	return among
+	return p.deals[site]
 }
 
 // Adopter returns who takes the call. One whose address has been retired is in nobody's share.

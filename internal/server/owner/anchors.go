@@ -55,6 +55,7 @@ type anchor struct {
 type allocation struct {
 	ticket uint64
 	leg    call.LegID
+	needed bool              // full.go
 	holder ident.Incarnation // The live one that was asked; 0 if the request waits for an heir.
 	again  func()
 	cancel func()
@@ -171,7 +172,8 @@ func (o *Owner) askHolder(c *hosted, wanted call.Allocation, ticket uint64, trie
 	if better := o.anchorFor(wanted, ip); o.viewFor(c).Reachable(better) {
 		ip = better
 	}
-	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
+	ip = o.withRoom(c, wanted, ip)
+	asked := allocation{ticket: ticket, leg: wanted.Leg, needed: needs(wanted), again: func() {
 		last, open := c.takeAllocation(ticket)
 		if !open {
 			return
@@ -211,6 +213,8 @@ func (o *Owner) answered(c *hosted, answer peer.Answer) {
 	if asked, ok := c.takeAllocation(answer.Ticket); ok {
 		if asked.cancel(); refusal == nil && c.anchorAt(answer.Anchor) == nil {
 			c.uninstalled = append(c.uninstalled, answer.Anchor)
+		} else if refusal != nil && asked.needed {
+			o.noteFull(asked.holder)
 		}
 		o.feed(c, call.Anchored{Leg: asked.leg, Anchor: answer.Anchor, Err: refusal})
 	} else if l := c.findLane(func(l *lane) bool { return l.ticket == answer.Ticket }); l != nil {

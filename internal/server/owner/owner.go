@@ -76,6 +76,7 @@ type Owner struct {
 	bypass     bypass
 	nextOnward time.Time                // onward.go
 	deaf       map[deafServer]time.Time // silenced.go
+	full       full
 
 	calls    map[ident.CallID]*hosted
 	ready    []*hosted     // The calls whose next step waits for stepTogether.
@@ -96,7 +97,7 @@ type Owner struct {
 // New returns an Owner without calls.
 func New(cfg Config) *Owner {
 	return &Owner{
-		Config: cfg, pacer: pacer{loop: cfg.Loop}, deaf: map[deafServer]time.Time{},
+		Config: cfg, pacer: pacer{loop: cfg.Loop}, deaf: map[deafServer]time.Time{}, full: full{},
 		calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]*pendingClaim{}, joins: map[ident.CallID]*hosted{}, unsaved: map[*hosted]bool{},
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/media"
 	"stayline/internal/sip/session"
+	"stayline/internal/sip/trunk"
 )
 
 const firstsChallenge = "WWW-Authenticate: Digest realm=\"first\", nonce=\"n\", qop=\"auth\"\r\n"
@@ -104,4 +105,24 @@ func TestACarrierIsNotAwaitedAtAnAnchorOfWhichItHasNotBeenTold(t *testing.T) {
 	expect(w, "whether it is awaited before its turn", awaited(), false)
 	w.wait(2 * time.Second)
 	expect(w, "whether it is awaited afterwards", awaited(), true)
+}
+
+func TestAnHeirAnswersTheChallengeThatItsDialogHasDrawn(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	carrier, invites := w.carrier("first"), 0
+	carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+		if req.IsInvite() {
+			invites++
+		}
+		if req.GetHeader("Authorization") == nil && !req.IsAck() {
+			return sipgo.StatusUnauthorized, firstsChallenge
+		}
+		return 0, ""
+	}
+	a, b := w.connect(w.phone("100"), outside, carrier)
+	invites, w.carriers = 0, trunk.New(trunk.Config{})
+	w.strike(crashFixed)
+	w.wait(time.Second)
+	w.talks(a, b)
+	expect(w, "the re-INVITEs", invites, 1)
 }

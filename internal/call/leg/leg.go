@@ -26,7 +26,6 @@ import (
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
-	"stayline/internal/sip/auth"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/session"
 	"stayline/internal/sip/txn"
@@ -83,7 +82,8 @@ type Leg struct {
 	NeedsBye    bool        `cbor:"8,keyasint,omitempty"`
 	Replacement Replacement `cbor:"70,keyasint,omitzero"`
 	// Farewell has the Reason of the end that ended the call, for the CANCEL or BYE.
-	Farewell txn.Fields `cbor:"256,keyasint,omitempty" level:"4"`
+	Farewell   txn.Fields `cbor:"256,keyasint,omitempty" level:"4"`
+	Challenged challenged `cbor:"330,keyasint,omitzero" level:"5"`
 
 	savedSeq    uint32          // Seq, as of the last save that anything waited for.
 	leastStep   uint32          // The least by which the end's CSeq has risen.
@@ -94,7 +94,6 @@ type Leg struct {
 	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 	crossed     bool            // An offer of ours may have crossed one of the end's that has no answer yet.
 	update      crossedUpdate   // The end's, while it waits.
-	challenges  auth.Challenges // The last that its carrier made.
 }
 
 // Place is what the call keeps with a leg. The leg itself reads none of it.

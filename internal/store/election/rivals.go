@@ -19,8 +19,8 @@ type rivals struct {
 	asked map[uint64]request // The last from each member, since a leader was heard.
 	own   *raftpb.Message
 	order []quorum.ID // Empty if this campaign gives way to nobody.
-	// tailTerm is the last in whose election it has helped another. See tail.go.
-	tailTerm uint64
+	// helped is the request of the last candidate that was sent a tail, as it is with that. See tail.go.
+	helped *raftpb.Message
 }
 
 type request struct {
@@ -28,7 +28,14 @@ type request struct {
 	at      time.Time
 }
 
-func (r *rivals) note(m *raftpb.Message) { r.asked[m.GetFrom()] = request{m, time.Now()} }
+// note counts a tail that is still on its way as part of the asker's log, and has Raft do so. The asker may have asked again
+// meanwhile, and the two would both stand.
+func (r *rivals) note(m *raftpb.Message) {
+	if len(r.order) > 0 && m.GetFrom() == r.helped.GetFrom() && m.GetTerm() == r.helped.GetTerm() && m.GetIndex() < r.helped.GetIndex() {
+		m.Index, m.LogTerm = r.helped.Index, r.helped.LogTerm
+	}
+	r.asked[m.GetFrom()] = request{m, time.Now()}
+}
 
 func (r *rivals) recent() (requests []*raftpb.Message) {
 	for _, asked := range r.asked {

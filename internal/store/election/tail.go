@@ -34,7 +34,7 @@ func (s *Shortcuts) Tail(log raft.Storage) (tail, request *raftpb.Message) {
 	defer s.mu.Unlock()
 	r := &s.rivals
 	own, asked := r.own, r.bestBefore(quorum.ID(s.self))
-	if asked == nil || r.tailTerm == own.GetTerm() || asked.GetIndex() >= own.GetIndex() || own.GetLogTerm() != own.GetTerm()-1 {
+	if asked == nil || r.helped.GetTerm() == own.GetTerm() || asked.GetIndex() >= own.GetIndex() || own.GetLogTerm() != own.GetTerm()-1 {
 		return nil, nil
 	}
 	if term, err := log.Term(asked.GetIndex()); err != nil || term != asked.GetLogTerm() {
@@ -52,7 +52,7 @@ func (s *Shortcuts) Tail(log raft.Storage) (tail, request *raftpb.Message) {
 		Index: asked.Index, LogTerm: asked.LogTerm, Entries: entries,
 	}
 	request = &raftpb.Message{Type: asked.Type, From: asked.From, To: asked.To, Term: asked.Term, Index: own.Index, LogTerm: own.LogTerm}
-	r.tailTerm = own.GetTerm()
+	r.helped = request
 	r.note(request)
 	return tail, request
 }

@@ -16,10 +16,10 @@ import (
 )
 
 // undriven returns the first of three members. The test stands for the others, and nothing is sent or stored.
-func undriven(t *testing.T) *core { return undrivenAs(t, 1) }
+func undriven(t *testing.T) *core { return undrivenAs(t, 1, 3) }
 
-func undrivenAs(t *testing.T, id quorum.ID) *core {
-	seats, state := []quorum.Seat{{ID: 1}, {ID: 2}, {ID: 3}}, NewState(&counter{})
+func undrivenAs(t *testing.T, id quorum.ID, members int) *core {
+	seats, state := []quorum.Seat{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}[:members], NewState(&counter{})
 	log, err := disk.Create(t.TempDir(), seats[id-1])
 	nettest.Must(t, err)
 	nettest.Must(t, log.Begin(disk.Roll{Seats: seats}, "founded", state.Empty))

@@ -26,7 +26,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [one-barrier-between-owners](one-barrier-between-owners.md): Why no message of an old owner follows a claim, in a takeover or a drain.
 - [standbys](standbys.md): A copy of each call's audio state brings the audio back without the store.
 - [fixed-partners](fixed-partners.md): Standbys that stay when another server goes.
-- [one-plan-for-a-site](one-plan-for-a-site.md): A survivor's plans, lists, routes and loans when a site goes.
+- [one-plan-for-a-site](one-plan-for-a-site.md): A survivor's plans, lists, routes and loans when a site goes, how its calls are dealt, and the round trips to the last claim.
 - [warm-heirs](warm-heirs.md): The earlier choice against standbys.
 - [audio-before-the-claim](audio-before-the-claim.md): Reopening the audio before the calls are claimed.
 - [heirs-in-the-fence](heirs-in-the-fence.md): Naming an address's next holder in the fence, which saves a write.

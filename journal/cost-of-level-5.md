@@ -39,6 +39,16 @@ All six runs of `sites-quarter` failed for the drain's gap. The release's first 
 
 A call and a packet cost the same. The machine grew faster from run to run, for both builds.
 
-The silence in `harborline` is longer in all three pairs, by 28 to 61 ms. The likely cause is that a shared stall now lengthens the lease for 30 s, where it was 5. That has not been traced.
+The silence in `harborline` is longer in all three pairs, by 28 to 61 ms. We suspected that a shared stall now lengthens the lease for 30 s, where it was 5. [A later run](#a-traced-run) had another cause.
 
 In `sites-quarter` the drain's gap is longer than in the release's two valid runs. Of the 152 stale actions three were read, and were audio of up to 0.3 s old, 37 s after the site's loss. In one run new calls were refused or slow for 10 s after that loss, where the others had 2 to 3. None of these has been traced.
+
+## A traced run
+
+`harborline` on 6d446954 had a worst silence of 211 ms and a p99 of 189, on a host that withheld 89 s. **The lease was not the cause.** The lost server's was 30 ms, all four standbys stood in after 25 to 40 ms, and the median silence was 37.
+
+Nearly every gap of over 130 ms was at one heir. Those calls lost two or three packets, like all the others, and got the rest late. Its loop saw the fence 45 ms after most servers, and its relay sent nothing for about 60 ms, and was behind until 190.
+Single servers stood still for 70 to 110 ms at five other times in that run, with no fault. We did not find what stopped this one. The logs of the three runs above are gone, so their cause is not known either.
+
+The short memory was not restored. For its first 80 ms, a machine that stops before the others looks like one that has died. So a cluster can report a death after 30 ms, or [spare that machine](bugs/gray-forgotten-stall-replaces-healthy-server.md), and not both.
+[Leeway](leeway.md) would show a lease of 30 ms, and leave the silence as it is. Lending the audio without a report would cost callers the same gap as a false takeover.

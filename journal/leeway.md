@@ -34,3 +34,11 @@ The troubles were its own stall, the members' stall, and a cut in either directi
 If only its renewals were held up, its callers hear the part beyond 250 ms, which they did not before.
 
 A server that stalls twice in 5 s still holds its site up for 640 ms.
+On separate machines with 13 to 19% of their cores stolen, two of 18 did.
+
+## A bare majority's hiccups
+
+One of those two had 640 ms, and was reported after 1.25 s. A grantor that has heard nobody for 25 ms believed no silence for a whole lease after that, and after a site's loss each of the three that are left is needed.
+So one hiccup at any of them began the wait anew. That fits the run, but grantors do not log their breaks, and the server's own tunnel may have held its last renewals instead.
+
+A grantor now needs 160 ms without a break, and the whole lease in all. On the virtual clock, a grantor that stands still for 60 ms in every 280 never reported such a server, and now does. Leases of up to 160 ms are as they were.

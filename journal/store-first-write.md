@@ -51,3 +51,28 @@ The floor for a synced vote and a synced fence is 4 s. The rest is half a lease 
 - A vote in its own file gains nothing by itself: the log then syncs the new term, and the first entries wait behind that. So the log's writer holds still during a vote.
 - `status` first asked the members once how slow their disks were. A disk that had just turned slow then passed for one of 0.7 s, and the wait was too short. It now asks again before it gives up.
 - etcd's stream readers start inside its constructor, and could have read the Raft while it was being replaced. They are held at their first line of log.
+
+## A leader beside the survivors
+
+In the lab the tie-breaker won the ledger after most losses of the leader's site. It is 10 ms nearer to that site, so it had an entry or two more, and a bare majority can elect only the longest log.
+Each write then took 100 ms in place of 50, and all lists and claims crossed between sites, for the 2 s until it resigned. On separate machines the near member won in both runs, so it depends on how a site goes.
+
+| Option | Verdict |
+|---|---|
+| Hand over at once after the election | Not built. Writes would stand still for three more round trips, in the middle of the takeover. |
+| Read the lists from the nearest copy | Not built. The fence's answer could vouch for them, but the claims would still be slow. |
+| **The longer log sends its tail with its pre-vote** | Chosen. It costs no round trip. |
+
+The tail is an append that the lost leader could have sent, so Raft's rules are as they were. It needs level 5, since an older member would take its sender for the leader. The root's logs seldom differ, and it has no tail.
+
+Without it the tie-breaker won three of four runs, whose last claims came after 610 to 699 ms. With it a near member won all 20, and [the claims came about 150 ms sooner](one-plan-for-a-site.md#what-each-change-gained).
+
+**It first split the vote.** Two of those 20 elections were late, by 90 and 300 ms. A candidate that had caught up with its neighbour asked again, still without the tie-breaker's entries, and the tie-breaker then took itself for the better one.
+`TestTheSurvivorsOfASiteNeverSplitTheirVotesWhateverTheirLogs` showed that in 2 of 100 seeds, and in none of 1,500 once a tail on its way counted. The two runs were not traced, so that cause is likely and not proven.
+
+## Reads at a new leader
+
+Raft begins no round of reads before a term's first commit, so lists came 50 to 120 ms after the fences that were sent with them. A read now also counts as confirmed by the commit of any entry that was made after it came.
+The lab shows **no gain** with 700 calls, where the lists were there by the time that the servers were quiet either way. It leaves a round trip to spare for larger lists.
+
+The root's links now skip [BBR's probe](ledger-window.md), as the ledger's do. On separate machines a new leader had sent four segments a round trip. In four pairs of small runs the fence came 86, 72, 71 and 81 ms after the report with that, and 164, 84, 71 and 83 without.

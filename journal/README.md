@@ -171,6 +171,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [store-at-size](store-at-size.md): The limits of etcd's one apply loop.
 - [ledger-at-size](ledger-at-size.md): The bottlenecks that came after the ledger.
 - [ledger-window](ledger-window.md): A window that follows the round trip, cold links, and the leader's packets.
+- [patched-saves](patched-saves.md): A call's bytes by kind, saves that send only what has changed, and the way from a list to its claims.
 - [pacing](pacing.md): System calls, wake-ups and batching around a call's steps.
 - [turns](turns.md): A busy call loop reads, runs and sends on a beat, and what that gained and cost.
 - [cost-of-parsing-and-encoding](cost-of-parsing-and-encoding.md): What parsing, encoding and routing cost.

@@ -50,6 +50,7 @@ func (a *arrival) adopt(c *stream) {
 	if c.state.Adopt(now, a.Mark, time.Since(a.since)); !s.wasHanded(a) {
 		c.state.Suspect(s.t.unservedSince(now, c.state.Heard(), takeoverTime))
 	}
+	c.setMayOwe(true)
 }
 
 func (s *site) wasHanded(a *arrival) bool { return s.planned && a.Epoch+1 == s.epoch }

@@ -73,7 +73,8 @@ func openSite(t *Transport, address cluster.Address) (*site, error) {
 	ip := address.IP
 	s := &site{
 		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, planned: address.Planned, since: clock.Now(), opened: time.Now(),
-		claims: claims{asked: map[ident.CallID]span{}}, streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
+		claims:  claims{asked: map[ident.CallID]span{}, mayOwe: map[*stream]struct{}{}},
+		streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
 	s.returned = t.cfg.Returned != nil && t.cfg.Returned(address)
 	var err error

@@ -45,6 +45,7 @@ type stream struct {
 	pulse  pulse
 	// responsesAwaited says that reassure is due.
 	responsesAwaited bool
+	mayOwe           bool // It is among those of the site's claims.
 	// asked has the last requests on a stream that has a name.
 	asked []sip.Transaction
 }
@@ -200,7 +201,7 @@ func (c *stream) end(cause connection.Cause) {
 	c.mu.Lock()
 	c.noteAcknowledged()
 	wire, phase, proven, ending := c.wire, c.state.Phase(), c.state.Proven(), c.state.Close(clock.BootNow(), cause)
-	if c.watch.timer != nil {
+	if c.setMayOwe(false); c.watch.timer != nil {
 		c.watch.timer.Stop()
 		c.watch.timer = nil
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,10 +57,7 @@ func (s *site) answerClaims() {
 
 // findUndelivered sets each of the calls to true of which a connection holds a message.
 func (s *site) findUndelivered(calls, urgent map[ident.CallID]bool) {
-	s.mu.Lock()
-	streams := s.streams.all()
-	s.mu.Unlock()
-	for _, c := range streams {
+	for _, c := range s.claims.debtors() {
 		for _, call := range c.undelivered() {
 			if _, asked := calls[call]; !asked {
 				continue
@@ -77,7 +75,24 @@ func (c *stream) undelivered() []ident.CallID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.noteAcknowledged()
-	return c.state.Undelivered()
+	calls := c.state.Undelivered()
+	c.setMayOwe(len(calls) > 0)
+	return calls
+}
+
+// setMayOwe is called with the lock held, and with true whenever the stream may have been given a call's message.
+func (c *stream) setMayOwe(may bool) {
+	if may = may && c.state.Phase() != connection.Closed; may == c.mayOwe {
+		return
+	}
+	claims := &c.site.claims
+	claims.mu.Lock()
+	defer claims.mu.Unlock()
+	if c.mayOwe = may; may {
+		claims.mayOwe[c] = struct{}{}
+	} else {
+		delete(claims.mayOwe, c)
+	}
 }
 
 // claims are the calls that wait for a site's connections.
@@ -86,6 +101,14 @@ type claims struct {
 	asked     map[ident.CallID]span
 	questions []question
 	answering bool
+	// mayOwe has the streams that may hold a call's message. Only the first search of a takeover need look at many.
+	mayOwe map[*stream]struct{}
+}
+
+func (c *claims) debtors() []*stream {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.AppendSeq(make([]*stream, 0, len(c.mayOwe)), maps.Keys(c.mayOwe))
 }
 
 type question struct {

@@ -153,3 +153,22 @@ func TestAHandoverWaitsForAPhoneThatIsOutOfReachAndKeepsItsConnection(t *testing
 		eventually(t, "it counts as delivered", func() bool { return !await(t, r.askAbout(false))["call"] })
 	})
 }
+
+func TestAConnectionIsSearchedOnlyWhileItMayOweSomething(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		s := r.site(nearEnd)
+		r.Send(p.notice("news"))
+		p.want("news")
+		eventually(t, "it counts as delivered", func() bool { return !await(t, r.askUndelivered())["call"] })
+		if left := s.claims.debtors(); len(left) > 0 {
+			t.Errorf("%d connections would be searched again", len(left))
+		}
+		r.path.lose(p.port, everything)
+		if r.Send(p.notice("more")); !await(t, r.askUndelivered())["call"] {
+			t.Fatal("its next message counts as delivered")
+		}
+		if s.claims.debtors()[0].close(); len(s.claims.debtors()) > 0 {
+			t.Error("it is kept once it has closed")
+		}
+	})
+}

@@ -55,6 +55,9 @@ func (w *writer) enqueue(message connection.Message) bool {
 	}
 	c.mu.Lock()
 	admission, phase := c.state.Enqueue(message), c.state.Phase()
+	if message.Call != "" {
+		c.setMayOwe(true)
+	}
 	w.start()
 	c.mu.Unlock()
 	if admission == connection.Overflowed {

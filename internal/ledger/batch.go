@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"slices"
+	"sync"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/level"
@@ -162,9 +164,14 @@ func (s *State) serve(requests []request, by ident.Incarnation) []byte {
 			return []byte{tooNew, byte(r.since)}
 		}
 	}
-	out := coder{data: append(make([]byte, 0, 1+16*len(requests)), served)}
+	out := answerRooms.Get().(*coder)
+	defer answerRooms.Put(out)
+	out.data = append(out.data[:0], served)
 	for _, r := range requests {
-		r.run(s, by, r.value).code(&out)
+		r.run(s, by, r.value).code(out)
 	}
-	return out.data
+	return bytes.Clone(out.data)
 }
+
+// answerRooms spare a takeover's lists and claims the memory of growing, which is four times their size.
+var answerRooms = sync.Pool{New: func() any { return new(coder) }}

@@ -11,6 +11,10 @@ import (
 // escortSteps of niceness give a thread nine times the weight of the others, and leave it behind a raised one.
 const escortSteps = 10
 
+// shortSlice is for every thread that has been escorted, even once it is ordinary again. An ordinary thread pays for each turn
+// with a wait of many times its length, and may be holding what an escorted one needs. It takes Linux 6.12.
+const shortSlice = 300 * time.Microsecond
+
 var (
 	usualNice = niceOf(0)
 	// escorted holds each thread's latest Escort. A mutex would have one wait for another that is on an ordinary
@@ -94,7 +98,7 @@ func renice(thread, from, to int) {
 	if err != nil || int(attr.Nice) != from {
 		return
 	}
-	attr.Nice = int32(to)
+	attr.Nice, attr.Runtime = int32(to), uint64(shortSlice)
 	if usualNice >= 0 {
 		attr.Flags |= unix.SCHED_FLAG_RESET_ON_FORK // The threads that it starts are then ordinary ones.
 	}

@@ -100,3 +100,16 @@ func TestEscortAllRaisesOrdinaryThreadsOnlyWhileItsWorkRuns(t *testing.T) {
 		t.Errorf("after the work the threads have %v", nices())
 	}
 }
+
+func TestAThreadKeepsItsShortSliceAfterACollection(t *testing.T) {
+	thread, _ := newThread(t)
+	raised := false
+	EscortAll(func() { raised = niceOf(thread) != usualNice })
+	attr, err := unix.SchedGetAttr(thread, 0)
+	if !raised || err != nil || attr.Runtime == 0 {
+		nettest.Lacks(t, "this process may not raise a thread, or the kernel has no slices")
+	}
+	if attr.Runtime != uint64(shortSlice) {
+		t.Errorf("its slice is %d ns", attr.Runtime)
+	}
+}

@@ -23,8 +23,7 @@ const (
 	bundleTime = 2500 * time.Microsecond
 	calmAfter  = 2 * time.Second
 	// yieldEvery is well under the 10 ms after which the runtime preempts a goroutine.
-	// A thread yields only for yieldFor after it was behind, since other goroutines may then go ahead of its packets.
-	yieldEvery, yieldFor = time.Millisecond, 10 * time.Second
+	yieldEvery = 5 * time.Millisecond
 )
 
 // worker is what one goroutine needs in order to move packets.
@@ -41,8 +40,7 @@ type worker struct {
 	now     time.Duration
 	changes uint64
 	routes  *routes
-	// When it last yielded, and until when it does so.
-	yielded, yieldUntil time.Duration
+	yielded time.Duration
 	// lentUntil is the first end of a loan under which the senders hold a packet; 0 if they hold none.
 	lentUntil clock.Boot
 	out       engine.Packet
@@ -132,7 +130,6 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 			w.flushed = asked
 		}
 		if asked-l.drained > behindAfter {
-			w.yieldUntil = asked + yieldFor
 			w.relay.hunger.behind.Add(int64(asked - max(l.asked, l.drained)))
 		}
 		late := asked-l.drained > staleAfter
@@ -171,7 +168,7 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 }
 
 func (w *worker) yield() {
-	if w.now < w.yieldUntil && w.now-w.yielded >= yieldEvery {
+	if w.now-w.yielded >= yieldEvery {
 		priority.Yield()
 		w.yielded = w.now
 		w.escort.Follow()

@@ -334,3 +334,18 @@ func TestAnAnchorWhoseAddressHasLeftSaysHowFarItListened(t *testing.T) {
 		return r.Keyed != nil && r.Keyed.Ended != nil && r.Keyed.Ended.Sequence == e.sequence
 	})
 }
+
+func TestADigitThatWasParkedForTooLongIsStillTaken(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	x := s.server()
+	e := s.answered(x, func(spec *media.Spec) { spec.Keys.On = true })
+	held := &x.anchors.Get(e.spec.Anchor).mu
+	held.Lock()
+	e.press('1')
+	time.Sleep(2 * parkTime)
+	held.Unlock()
+	if keys := e.taken(1); keys != "1" {
+		t.Errorf("%q", keys)
+	}
+}

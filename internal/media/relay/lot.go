@@ -52,14 +52,14 @@ func (l *lot) add(p parked) {
 	l.waiting[destination{p.entry.To, p.entry.Kind}]++
 }
 
-// surplus reports whether a packet has maxBacklog or more behind it, and counts it out if so.
-func (l *lot) surplus(p parked) bool {
+// shed discards a packet that has maxBacklog or more behind it, and reports whether it has.
+func (w *worker) shed(l *lot, p *parked) bool {
 	to := destination{p.entry.To, p.entry.Kind}
 	if l.waiting[to] <= maxBacklog {
 		return false
 	}
 	l.waiting[to]--
-	stale.Inc()
+	w.discard(&p.entry)
 	return true
 }
 
@@ -79,6 +79,7 @@ func (w *worker) route(e *link.Entry, l *lot) {
 func (w *worker) retry(l *lot) {
 	for len(l.parked) > 0 && w.now-l.parked[0].since > parkTime {
 		l.waiting[destination{l.parked[0].entry.To, l.parked[0].entry.Kind}]--
+		w.salvage(&l.parked[0].entry)
 		l.parked = l.parked[1:]
 		unclaimed.Inc()
 	}
@@ -88,7 +89,7 @@ func (w *worker) retry(l *lot) {
 	if l.changes == w.changes && (l.gathered == 0 || w.began < l.gathered) {
 		return
 	}
-	queue := slices.DeleteFunc(l.parked, l.surplus)
+	queue := slices.DeleteFunc(l.parked, func(p parked) bool { return w.shed(l, &p) })
 	l.parked, l.spare, l.changes, l.gathered = l.spare[:0], queue, w.changes, 0
 	clear(l.waiting)
 	for i := range queue {

@@ -36,7 +36,7 @@ func Dial(ctx context.Context, root *etcd.Client) *Client {
 	ctx, c.cancel = context.WithCancel(ctx)
 	c.pool = newPool(root, &c.tasks)
 	c.tasks.Go(func() { c.pool.follow(ctx) })
-	c.urgent, c.writes, c.reads = newLane(c.pool, 0), newLane(c.pool, wire.Paced), newLane(c.pool, wire.Paced)
+	c.urgent, c.writes, c.reads = newLane(c.pool, wire.Hurried), newLane(c.pool, wire.Paced), newLane(c.pool, wire.Paced)
 	for _, l := range []*lane{c.urgent, c.writes, c.reads} {
 		c.tasks.Go(func() { l.run(ctx) })
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -63,19 +65,42 @@ func (a *applier) awaitBacklog(ctx context.Context, limit int64) bool {
 	return true
 }
 
+// run lets entries and urgent reads pass ordinary reads, which may see a later state just as well.
 func (a *applier) run(ctx context.Context) error {
+	var passed []request
 	for jobs := []applyJob(nil); ; clear(jobs) {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-a.jobs.Ready():
 		}
+		began := time.Now()
 		jobs = a.jobs.Take(jobs)
 		for _, job := range jobs {
+			job.reads = slices.DeleteFunc(job.reads, func(read request) bool {
+				if !read.urgent {
+					passed = append(passed, read)
+				}
+				return !read.urgent
+			})
 			if err := a.do(ctx, job); err != nil {
 				return err
 			}
 		}
+		// They go on until there is other work, but get as much time as that has just had.
+		for until := time.Now().Add(time.Since(began)); len(passed) > 0 && ctx.Err() == nil; {
+			a.answer(passed[0])
+			if passed[0], passed = (request{}), passed[1:]; len(a.jobs.Ready()) > 0 && time.Now().After(until) {
+				break
+			}
+		}
+	}
+}
+
+func (a *applier) answer(read request) {
+	if read.ctx.Err() == nil {
+		answer, _ := a.state.read(read.data)
+		read.reply(answer)
 	}
 }
 
@@ -89,10 +114,7 @@ func (a *applier) do(ctx context.Context, job applyJob) error {
 		a.core.snapshotter.take(a.state, a.point)
 	}
 	for _, read := range job.reads {
-		if read.ctx.Err() == nil {
-			answer, _ := a.state.read(read.data)
-			read.reply(answer)
-		}
+		a.answer(read)
 	}
 	return nil
 }

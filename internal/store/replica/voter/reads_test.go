@@ -1,9 +1,11 @@
 package voter
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -198,5 +200,25 @@ func TestANewLeadersFirstWriteConfirmsTheReadsBeforeItAndNoOthers(t *testing.T) 
 	}
 	if hear(raftpb.MsgAppResp, fence); answers != [2]int{1, 1} {
 		t.Errorf("after the round they have %v answers", answers)
+	}
+}
+
+func TestAnEntryAndAnUrgentReadPassOrdinaryReads(t *testing.T) {
+	v, _ := loneLeader(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var order []string
+	named := func(name string, urgent bool) request {
+		return request{ctx: t.Context(), urgent: urgent, index: 100, reply: func([]byte) {
+			if order = append(order, name); len(order) == 4 {
+				stop()
+			}
+		}}
+	}
+	v.applier.jobs.Take(nil)
+	v.applier.add(applyJob{reads: []request{named("phones", false), named("list", true), named("notes", false)}})
+	entry := &raftpb.Entry{Index: new(uint64(100)), Data: wire.Pack([]byte("claim"))}
+	v.applier.add(applyJob{message: &raftpb.Message{Entries: []*raftpb.Entry{entry}}, proposals: []request{named("claim", false)}})
+	if nettest.Must(t, v.applier.run(ctx)); !slices.Equal(order, []string{"list", "claim", "phones", "notes"}) {
+		t.Errorf("they were answered in the order %v", order)
 	}
 }

@@ -22,6 +22,7 @@ type request struct {
 	data    []byte
 	reply   func([]byte) // It must not block.
 	index   uint64       // Of the proposal's entry, or the one that a read must see.
+	urgent  bool         // Only a read says so.
 	askedAt time.Time
 	// When the proposal was given to Raft, and how many bytes were unapplied with it.
 	admittedAt time.Time
@@ -144,6 +145,7 @@ type round struct {
 }
 
 func (r *reads) add(read request, urgent bool) {
+	read.urgent = urgent
 	r.waiting, r.urgent = append(r.waiting, read), r.urgent || urgent
 }
 

@@ -32,7 +32,7 @@ type session struct {
 	term    atomic.Uint64 // That of its first request.
 	pending atomic.Int64
 	timer   *time.Timer // For the next beat.
-	// urgent says that it is the client's lane for urgent requests, which each server's heartbeats show.
+	// urgent says that it is the client's lane for urgent requests, which an older server shows only by its heartbeats.
 	urgent bool
 	spare  []byte // The last batch that was vetted.
 }
@@ -93,7 +93,7 @@ func (s *session) submit(frame wire.Frame) error {
 	s.term.CompareAndSwap(0, s.core.Status().Term)
 	switch frame.Kind {
 	case wire.Read:
-		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.reads.add(r, s.urgent) })
+		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.reads.add(r, s.urgent || frame.ID&wire.Hurried != 0) })
 	case wire.Propose, wire.ProposeUrgent:
 		s.urgent = frame.Kind == wire.ProposeUrgent
 		if sound, err := s.vet(r); !sound {

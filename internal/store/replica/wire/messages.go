@@ -30,8 +30,9 @@ const (
 	Pacing      // A Pace, whenever it has changed much. Only a client whose requests are Paced gets any.
 )
 
-// Paced is set in the IDs of a client's ordinary requests, if it knows Pacing. An older member only sends them back.
-const Paced uint64 = 1 << 63
+// Paced is set in the IDs of a client's ordinary requests, and Hurried in those of its urgent ones, unless it is older than
+// Pacing. An older member only sends them back.
+const Paced, Hurried uint64 = 1 << 63, 1 << 62
 
 // Pace is what a leader asks of one connection, and tells it, until the next.
 type Pace struct {

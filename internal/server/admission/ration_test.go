@@ -12,7 +12,15 @@ import (
 	"stayline/internal/base/loop/looptest"
 )
 
-func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) {
+func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) { overfill(t, true, 2*time.Second) }
+
+// The queue may be at a busy trunk's server, or at a leader that is too old to tell of it.
+func TestManyServersAdmitNoMoreThanCanBeSetUpInTimeThoughNobodyTellsThem(t *testing.T) {
+	overfill(t, false, Patience)
+}
+
+func overfill(t *testing.T, told bool, longest time.Duration) {
+	t.Helper()
 	const capacity, latency = 250, 600 * time.Millisecond
 	for _, servers := range []int{4, 24, 100} {
 		clock, random := looptest.New(), rand.New(rand.NewPCG(1, 2))
@@ -21,7 +29,9 @@ func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) {
 		for i := range queues {
 			queues[i] = New()
 			loop.Every(clock, TickEvery, func() {
-				queues[i].SetLedger(servers, max(ledger.freeAt.Sub(clock.Now()), 0))
+				if queues[i].SetLedger(servers, 0); told {
+					queues[i].SetLedger(servers, max(ledger.freeAt.Sub(clock.Now()), 0))
+				}
 				queues[i].Tick(clock.Now())
 			})
 		}
@@ -52,7 +62,7 @@ func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) {
 		if slices.Sort(over.setups); len(over.refusals) == 0 {
 			t.Fatalf("%d servers refused nothing", servers)
 		}
-		if typical := over.setups[len(over.setups)/2]; typical > 2500*time.Millisecond || len(over.setups) < 27*capacity || p99(over.refusals) > time.Second {
+		if typical := over.setups[len(over.setups)/2]; typical > longest || len(over.setups) < 27*capacity || p99(over.refusals) > time.Second {
 			t.Errorf("%d servers set up %d calls a second, typically in %v, and refused the rest in %v", servers, len(over.setups)/30, typical, p99(over.refusals))
 		}
 		if len(after.refusals) > 0 {

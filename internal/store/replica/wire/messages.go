@@ -32,7 +32,10 @@ const (
 
 // Paced is set in the IDs of a client's ordinary requests, and Hurried in those of its urgent ones, unless it is older than
 // Pacing. An older member only sends them back.
-const Paced, Hurried uint64 = 1 << 63, 1 << 62
+const (
+	Paced   uint64 = 1 << 63
+	Hurried uint64 = 1 << 62
+)
 
 // Pace is what a leader asks of one connection, and tells it, until the next.
 type Pace struct {

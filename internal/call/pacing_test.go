@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"net/netip"
 	"regexp"
 	"slices"
 	"testing"
@@ -125,4 +126,22 @@ func TestAnHeirAnswersTheChallengeThatItsDialogHasDrawn(t *testing.T) {
 	w.wait(time.Second)
 	w.talks(a, b)
 	expect(w, "the re-INVITEs", invites, 1)
+}
+
+func TestTheAnswerToAChallengeWaitsQuietlyForADistantTurn(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	carrier := w.carrier("first")
+	_, b := w.connect(w.phone("100"), outside, carrier)
+	refuseInvites(carrier, 1, sipgo.StatusUnauthorized, firstsChallenge)
+	w.turnEvery, w.lastTurn = time.Minute, w.now.Add(-time.Minute)
+	h := w.calls()[0]
+	w.feed(h, call.Moved{IP: carrier.Flow.Local.Addr()})
+	w.wait(time.Second)
+	w.feed(h, call.Unreached{IPs: []netip.Addr{carrier.Flow.Local.Addr()}, Since: w.now, Until: w.now}) // It restarts the timers.
+	w.wait(31 * time.Second)
+	w.now = w.now.Add(1500 * time.Millisecond)
+	w.apply([]*hosted{h}, h.machine.Step(w.env(), call.Tick{}))
+	expect(w, "whether its next step is yet to come", h.machine.Deadline().After(w.now), true)
+	w.wait(30 * time.Second)
+	expect(w, "the re-INVITEs", b.Reinvites, 1)
 }

@@ -8,9 +8,9 @@
 
 **Cause.** Only a 491 made us replace a dialog, and a pending REFER draws none. [We had thought](../stranded-reinvites.md#a-refer-to-the-dead-address) that the next request would be the BYE.
 
-**Fix.** For 36 s after a phone has lost its address, a request whose CSeq shows a gap brings an INVITE with `Replaces`, once the phone does not hold. A callee's first request can show no gap, so a re-INVITE counts as one if its CSeq is above 1.
+**Fix.** For 36 s after a phone has lost its address, a request whose CSeq shows a gap brings an INVITE with `Replaces`, once the phone does not hold. A callee's first request can show no gap, so a re-INVITE on UDP counts as one if its CSeq is above 1.
 
-**Cost.** A callee that starts its CSeq elsewhere, and refreshes or resumes its call in those 36 s, gets a new dialog that it did not need. No real phone was tried.
+**Cost.** A callee on UDP that starts its CSeq elsewhere, and refreshes or resumes its call in those 36 s, gets a new dialog that it did not need. No real phone was tried.
 
 **What is left.** A phone that sends nothing until its REFER times out may still hang up, and so may one that holds until then or lacks `Replaces`.
 

@@ -44,9 +44,11 @@ func (o *Outgoing) askTurn(s Side) {
 	case !turn.After(s.Now):
 		o.turn, o.inLine = s.Now, false
 		o.start(s)
+		return
 	case !o.Next.After(s.Now):
-		o.Next, o.Expires = turn, turn.Add(txn.Timeout)
+		o.Next = turn
 	}
+	o.Expires = o.Next.Add(txn.Timeout)
 }
 
 // noteResponse tells the carrier's pace of the first response.

@@ -74,7 +74,7 @@ func (r *Replacement) unstick(s Side) bool {
 // that times out (RFC 3261 §12.2.1.2). The next request shows a gap, unless no earlier one is known. A phone that gives up a transfer
 // sends a re-INVITE.
 func (r *Replacement) noteRequest(s Side, req *sipgo.Request) {
-	unproved := s.NextRemote == 0 && req.CSeq().SeqNo > 1 && req.IsInvite()
+	unproved := s.NextRemote == 0 && req.CSeq().SeqNo > 1 && req.IsInvite() && s.datagrams() // One that has reconnected may send that anyway.
 	r.missed = r.missed || s.IsPhone() && s.Now.Before(r.lostUntil) && (s.skipped || unproved)
 }
 

@@ -84,13 +84,16 @@ func limited(t *testing.T, rate int) (*world, directory.Trunk) {
 }
 
 func TestARateBelowTheNumberOfServersIsKept(t *testing.T) {
-	for rate := 1; rate < servers; rate++ {
-		w, spec := limited(t, rate)
-		for server := range servers {
-			w.Advance(130 * time.Millisecond)
-			w.reinvite(server, spec, session.Patient, 20)
+	for reached := level.Oldest; reached <= level.Highest; reached++ {
+		for rate := 1; rate < servers; rate++ {
+			w, spec := limited(t, rate)
+			w.view.Level = reached
+			for server := range servers {
+				w.Advance(130 * time.Millisecond)
+				w.reinvite(server, spec, session.Patient, 20)
+			}
+			w.wantRate(spec, 1.1)
 		}
-		w.wantRate(spec, 1.1)
 	}
 }
 
@@ -99,6 +102,7 @@ func TestARateIsUsedInFullHoweverItsEndsAreShared(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		rate := 3 + random.IntN(100)
 		w, spec := limited(t, rate)
+		w.view.Level -= level.Level(random.IntN(int(level.Highest-level.Oldest) + 1))
 		for server := range servers {
 			w.reinvite(server, spec, session.Urgency(random.IntN(3)), random.IntN(2)*random.IntN(4*rate))
 		}

@@ -76,7 +76,6 @@ The commit and its parent ran in turn, with fixed addresses and three new seeds.
 | The log in the 8 s around the loss, in MB | 6.2, 5.9, 6.3 | 2.6, 2.6, 2.7 |
 | The log in 20 s of plain use, in MB, from one longer run | 2.5 | 0.8 |
 | A claim's answer for each call, in bytes | 1,375, 1,367, 1,423 | 1,376, 1,424, 1,459 |
-CPUROWS
 
 No run lost a call or had a false takeover. All failed the judge for the probes that it sends to a dead fixed address, on both builds.
 
@@ -101,7 +100,6 @@ The barrier is the same: no call is claimed before each holder's word. The first
 | Fixed: from the last list to the last claim, in ms | 138, 119, 128 | 77, 99, 75 |
 | Fixed: writes of claims | 36, 37, 34 | 4, 7, 5 |
 | Floating: from the last list to the last claim, in ms | 282, 290, 231 | 303, 350, 341 |
-FLOATROWS
 
 The floor is one write, which takes 52 ms there.
 

@@ -3,8 +3,10 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/nettest"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/store"
 	"stayline/internal/store/replica"
 	"stayline/internal/store/replica/voter"
@@ -151,4 +154,33 @@ func TestEveryClientHearsThatTheLedgerIsBehindAndThatItHasCaughtUp(t *testing.T)
 	storetest.Eventually(t, "it is behind", func() bool { return behind() >= 500*time.Millisecond })
 	stop()
 	storetest.Eventually(t, "it has caught up", func() bool { return behind() == 0 })
+}
+
+// marked counts this process's connections from an address that have a DSCP.
+func marked(t *testing.T, from netip.Addr, dscp int) (count int) {
+	files, err := os.ReadDir("/proc/self/fd")
+	nettest.Must(t, err)
+	for _, file := range files {
+		fd, _ := strconv.Atoi(file.Name())
+		name, _ := unix.Getsockname(fd) // Most files are no sockets.
+		if local, is := name.(*unix.SockaddrInet4); is && netip.AddrFrom4(local.Addr) == from {
+			if class, _ := unix.GetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS); class>>2 == dscp {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestOnlyAClientsOrdinaryRequestsAreMarkedAsBulk(t *testing.T) {
+	rawconn.SetSignallingDSCP(40)
+	c := storetest.New(t, 1)
+	c.Up(1)
+	log := c.LedgerClient(t)
+	storetest.Eventually(t, "writes and reads have AF21, and fences do not", func() bool {
+		storetest.Append(t, log, nil)
+		storetest.ReadJournal(t, log)
+		_, err := storetest.Await(t.Context(), log.Propose, storetest.NewWriter().Next(nil, false), true)
+		return err == nil && marked(t, c.Member(200).Endpoint.Addr(), 18) == 2
+	})
 }

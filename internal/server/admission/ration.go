@@ -6,27 +6,28 @@ import (
 )
 
 const (
-	// A ration begins once the ledger is farBehind, and is cut for as long as it is over littleBehind.
+	// A ration begins once the cluster is farBehind, and is cut for as long as it is over littleBehind.
 	farBehind, littleBehind = 500 * time.Millisecond, 200 * time.Millisecond
-	// A server takes what its set-ups need beyond lateSetUp for a queue too, wherever that is, since they would soon be given up.
-	lateSetUp = Patience - time.Second
 	// However slow the ledger is, the cluster may have leastInCluster calls in set-up, and each server leastRation.
 	leastInCluster, leastRation = 256, 4
 	// rationedWait bounds a call's wait meanwhile, since its set-up needs the rest of its Patience.
 	rationedWait = 250 * time.Millisecond
-	// A ration grows quickly once the ledger has kept up for so many set-ups in a row, and for calmTime.
+	// A ration grows quickly once the cluster has kept up for so many set-ups in a row, and for calmTime.
 	calmSetUps = 4
+	// Set-ups of over slowSetUp show a queue once they have grown for queuedFor on end. A stall passes sooner.
+	slowSetUp, queuedFor = 1200 * time.Millisecond, time.Second
 )
 
-// ration bounds a window while the ledger is the cluster's limit. No window could: a server's own calls are too small a part of
-// that queue, and a slow set-up does not tell a queue from slow disks. So the ledger's leader says how far behind it is. Once for
-// each set-up's time, a server then cuts its ration or else adds one, and the shares even out as TCP's do.
+// ration bounds a window while something that all servers share is the cluster's limit. No window could: a server's own calls
+// are too small a part of that queue. Once for each set-up's time, a server cuts its ration if the queue is long and else adds
+// one, so the shares even out as TCP's do.
 type ration struct {
-	size                int // 0 for no bound.
-	servers             int
+	size    int // 0 for no bound.
+	servers int
+	// behind is the ledger's queue, of which its leader tells at once. Any other shows only in slowness, and seconds later.
 	behind              time.Duration
+	slowness            slowness
 	setUp               time.Duration // The mean time of the last that finished.
-	lateSince, lateAt   time.Time     // When the first and the last of a run of late ones finished.
 	behindAt, changedAt time.Time
 }
 
@@ -34,18 +35,21 @@ func (r *ration) allows(inSetUp int) bool { return r.size == 0 || inSetUp < r.si
 
 // adjust takes the mean time of the set-ups that have just finished, or 0 if none has.
 func (r *ration) adjust(now time.Time, mean time.Duration, inSetUp int) {
-	r.setUp = cmp.Or(mean, r.setUp)
+	behind := r.behind
+	if mean > 0 {
+		r.setUp, behind = mean, max(behind, r.slowness.queue(now, mean))
+	}
 	felt := now.Sub(r.changedAt) >= r.setUp // Those began after the last change.
-	behind := max(r.behind, r.late(now, mean))
 	switch {
 	case r.size == 0 && behind < farBehind:
 	case behind > littleBehind:
 		if r.behindAt = now; felt || r.size == 0 {
-			kept := min(max(1-behind.Seconds()/max(r.setUp, behind).Seconds(), 0.5), 0.85)
+			kept := min(1-behind.Seconds()/max(r.setUp, 2*r.behind).Seconds(), 0.85) // Set-ups are yet to show what the leader says.
 			least := max(leastRation, leastInCluster/max(r.servers, 1))
 			r.size, r.changedAt = max(least, int(float64(min(cmp.Or(r.size, inSetUp), inSetUp))*kept)), now
 		}
-	case now.Sub(r.behindAt) > max(calmSetUps*r.setUp, calmTime):
+	case mean == 0:
+	case !r.slowness.queued && now.Sub(r.behindAt) > max(calmSetUps*r.setUp, calmTime):
 		if r.size += 1 + r.size/10; r.size > mostSize {
 			r.size = 0
 		}
@@ -54,12 +58,27 @@ func (r *ration) adjust(now time.Time, mean time.Duration, inSetUp int) {
 	}
 }
 
-// late counts no more than half of the time for which late set-ups have kept finishing, and so not those that a stall has held.
-func (r *ration) late(now time.Time, mean time.Duration) time.Duration {
-	if mean > lateSetUp {
-		r.lateSince, r.lateAt = cmp.Or(r.lateSince, now), now
-	} else if mean > 0 || now.Sub(r.lateAt) > Patience {
-		r.lateSince, r.lateAt = time.Time{}, time.Time{}
+// slowness follows the slow set-ups since the last that were not or, once they have queued, since the last quick ones.
+type slowness struct {
+	quickest   time.Duration
+	grownSince time.Time
+	queued     bool
+}
+
+// queue returns how long slow set-ups wait behind others. Slow disks alone keep them as slow as they began, and no ration would help.
+func (s *slowness) queue(now time.Time, mean time.Duration) time.Duration {
+	if mean < slowSetUp/3 || mean < slowSetUp && !s.queued {
+		*s = slowness{}
+		return 0
 	}
-	return min(r.setUp-lateSetUp, r.lateAt.Sub(r.lateSince)/2)
+	s.quickest = max(min(cmp.Or(s.quickest, mean), mean, longestWait), slowSetUp)
+	if mean < min(max(2*slowSetUp, s.quickest*3/2), Patience*7/8) {
+		s.grownSince = time.Time{}
+	} else if s.grownSince = cmp.Or(s.grownSince, now); now.Sub(s.grownSince) >= queuedFor {
+		s.queued = true
+	}
+	if !s.queued {
+		return 0
+	}
+	return mean - s.quickest
 }

@@ -15,8 +15,8 @@ import (
 func TestManyServersAdmitWhatTheirLedgerTakes(t *testing.T) { overfill(t, true, 2*time.Second) }
 
 // The queue may be at a busy trunk's server, or at a leader that is too old to tell of it.
-func TestManyServersAdmitNoMoreThanCanBeSetUpInTimeThoughNobodyTellsThem(t *testing.T) {
-	overfill(t, false, Patience)
+func TestManyServersAdmitWhatTheyCanSetUpThoughNobodyTellsThem(t *testing.T) {
+	overfill(t, false, 2500*time.Millisecond)
 }
 
 func overfill(t *testing.T, told bool, longest time.Duration) {

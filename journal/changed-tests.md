@@ -342,3 +342,25 @@ Models that had written none of the changes read these.
 | `TestAFileThatWorkingMembersRefuseIsGivenUp` | It now wants the sound merged. | Stricter. |
 | The history's checker | It excuses no drain for an old epoch. | Stricter. |
 | `test/repro/store/sound-soak` | With its new fault `slow`, a refused recording is excused until a slow time that overlaps its retry has ended. | It was added after a failure, and was too wide: it also excused later calls. It is gone, and [the system is mended](bugs/sounds-refused-recording-begins-late.md). |
+
+## A faster loss of a site
+
+A model that had written none of the changes read every edit to an existing test, script, judge, model or promise from 6d446954 to 80be8516. Those that only follow a signature or add a case are left out.
+
+| Test | Change | The reader's verdict |
+|---|---|---|
+| `TestManyServersAdmitWhatTheirLedgerTakes` | Its servers are told the ledger's queue. | Weaker at first, as was the test of slow disks, whose ration could no longer begin. The first model is back with its 2.5 s, and the new one has 2 s. |
+| `test/repro/net-packets-carry-their-dscp` | It wants DSCP 18 on the ledger's bulk connections. | Weaker: it would pass with fences marked as bulk too. `TestOnlyAClientsOrdinaryRequestsAreMarkedAsBulk` now covers a client's. |
+| The two tests of a carrier's rate | Their ends wait in line. | The same limits. One had come to run only at level 5, and now runs at each. |
+| The other tests of booked turns | They follow the lines that replaced those. | As strict. Each still wants the ends without audio first, and no turn before an end's own wait. |
+| `TestTheListsAheadOfASitesLossHoldTheWholeShare` | It is replaced. | Stricter on what is listed and how often. Looser on when: a site is listed at its reports, not its suspicions. |
+| `TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages` | It allows 45 ms, where it was 80. | Stricter. |
+| `TestHeirGivesTheBillThatTheOwnerWouldHave`, `test/repro/store/sound-soak` | Each loses an excuse. | Stricter. |
+| `TestALeashedCommandRestsThroughABriefLapseAndGoesOn` | It waits for a process that is really stopped. | As strict. |
+| The simulation's judge of bills | It also holds callees that were never put through. | Stricter. |
+| The simulation's hunt group | Its excuse waits for the record. | As strict. It still needs a record with `no_answer`, which may now come later. |
+| `TestRareSeedsOfBillsThatStillFail` | It gains three seeds. | Two failed at 6d446954 too. 6665593 passed there, under the older judge. |
+| `model/delivery.pml` | An owner may write before its first save. | As strict. The assertion is the same, and every old rule is still needed. |
+| P1, P3 and P5 | A drain resets no connection, and a resumed call survives a lost REFER. | Stronger. But a drain can now last 30 s for one phone that has gone. |
+| P12 | With `fixed` addresses, an emergency service that cannot be asked may be rung again. | Weaker in its words: the rest of an open bug has become an exception. |
+| `test/repro/phones-lone-backup-refused-after-outage` | Its steps moved to a library. | The same. Its variant with a restart is expected to fail, and is listed as a limit. |

@@ -39,7 +39,7 @@ var mutants = []struct {
 	},
 	{
 		"heir does not wait for the ledger's fence", []cut{
-			{"server/takeover/sweep.go", `t.final\[inc\] != nil && `, ""},
+			{"server/takeover/sweep.go", `t.final\[inc\] == nil \|\| `, ""},
 			{"server/takeover/listing.go", `ahead == nil \|\|`, "ahead == nil || final == nil ||"},
 		},
 		"sim", "Seeds$", "which can still save or act",

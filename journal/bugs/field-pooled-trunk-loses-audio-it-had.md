@@ -8,4 +8,11 @@
 
 **What was tried.** It is the price of [keeping a silent carrier's call from strangers](field-stranger-hears-end-that-sends-nothing.md), and worked in c6a36477. The rule was kept, since the leak is worse and the two senders' packets look the same.
 
+| Other evidence that was weighed | Why it was not built |
+|---|---|
+| The source lies in the trunk's `sources` | It needs a setting, and the script's trunk has none. |
+| The source's RTCP says that it receives nothing | A stranger can say that too. |
+| ICMP from the SDP's address | Most NATs drop in silence. |
+| Offer the trunk a new anchor, and trust a source that follows to it | This is the one to try, since only the trunk learns the new port. But a gateway that sends from a second interface hears well, and each of its calls would be moved on a guess. |
+
 **Test.** `test/repro/field-pooled-trunk-loses-audio-it-had`, which is expected to fail.

@@ -10,6 +10,6 @@
 
 A drain moves its addresses only after its calls, so one phone that had gone would have kept them for 30 s, after which a stop gives its drain up. So floating addresses now go ahead once all calls that are left have waited for their ends for a second.
 
-**Cost.** A drain lasts up to 30 s if a phone in a call goes away just then, where it took 4 s. A stop that reaches its limit leaves those calls to a takeover.
+**Cost.** A drain lasts up to 30 s if a phone in a call goes away just then, where it took 4 s. A stop that reaches its limit leaves those calls to a takeover. One whose phone went just as it began exited after 33 s, with the status 0.
 
-**Test.** `TestAHandoverWaitsForAPhoneThatIsOutOfReachAndKeepsItsConnection`, `TestAddressesDoNotWaitForACallThatWaitsForItsEnd`, and the script of this name.
+**Test.** `TestAHandoverWaitsForAPhoneThatIsOutOfReachAndKeepsItsConnection`, `TestAddressesDoNotWaitForACallThatWaitsForItsEnd`, and `test/repro/drain-resets-phone-out-of-reach`. The script of this name passed four times. It failed once, with no connection reset, while five clusters shared two cores, and that was not traced.

@@ -17,4 +17,11 @@
 
 **Cost.** A refused call is decoded as a recorded one is.
 
-**Test.** `TestARefusedRecordingHasTheSoundFromItsRetryHoweverLateThatIsStored`, and `test/repro/store/sound-soak` with `full-two slow`.
+**Test.** `TestARefusedRecordingHasTheSoundFromItsRetryHoweverLateThatIsStored`. The soak has not shown the difference, and two of its runs failed for other reasons. All ran on two cores.
+
+| Run | Before | With the fix |
+|---|---|---|
+| `sound-soak 1 85 3 full-two slow` | Passed | Not run |
+| The same for 130 s | Not run | Failed. A call began at the end of one time of full disks, and its retry fell into another, 2 s later. It was recorded from the retry after that, with the gap listed. The judge excuses only the first time. It was left as it is. |
+| Full disks for 12 s and 256 kbit/s for 22 s, in turn | Passed | Passed |
+| The same, with three other clusters on those cores | Not run | Failed. Two recordings had packets twice or out of order. Their first gaps were under 0.2 s, so neither had been refused. That was not traced. |

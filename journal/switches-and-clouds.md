@@ -64,7 +64,7 @@ It is a setting because other clouds do move an address between subnets, and a f
 ## DSCP
 
 SIP and the TCP connections between nodes carry CS5, as RFC 4594 says for signalling. The value belongs to the process, since handing it through seven constructors would only repeat it.
-Snapshots and sound between members share those connections, so a network that polices CS5 tightly should be given another value.
+The ledger's log, snapshots and ordinary requests later got AF21, since common switches put CS5 in audio's queue. Its answers and sound between members still have CS5, so a network that polices that tightly should be given another value.
 `net-packets-carry-their-dscp` reads the mark of every packet through a drain and a loss. It found the knocks at other nodes' ports unmarked, which is mended. The API is left unmarked, and etcd has no way to mark the connections that it dials. Raft's streams run the other way on those.
 
 ## S3

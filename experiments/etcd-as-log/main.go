@@ -24,11 +24,11 @@ import (
 )
 
 type options struct {
-	log                    string
-	members, servers, rate int
-	size, claims           int
-	length, hold, settle   time.Duration
-	profile                string
+	log                       string
+	members, servers, rate    int
+	size, claims              int
+	length, hold, settle, lag time.Duration
+	profile                   string
 }
 
 var quiet = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
@@ -44,6 +44,7 @@ func main() {
 	flag.DurationVar(&o.length, "for", 20*time.Second, "how long to measure")
 	flag.DurationVar(&o.hold, "hold", 2*time.Second, "how long a call lasts")
 	flag.DurationVar(&o.settle, "settle", 3*time.Second, "how long both logs have to come to the best leader")
+	flag.DurationVar(&o.lag, "lag", 0, "for how long the tie-breaker is frozen just before that loss")
 	flag.StringVar(&o.profile, "profile", "", "a prefix for the members' CPU profiles")
 	flag.Parse()
 	run := measure
@@ -100,7 +101,7 @@ func measure(o options) error {
 		fmt.Printf("%s members=%d servers=%d offered=%d: %s; %s\n", o.log, o.members, o.servers, o.rate, done.describe(o.length), used.describe(o.length, done))
 	}
 	if report(); o.claims > 0 {
-		fmt.Println(calls.loseSite(members, o.claims))
+		fmt.Println(calls.loseSite(members, o.claims, o.lag))
 		report()
 	}
 	return nil

@@ -33,14 +33,17 @@ func (t *traffic) probe(ctx context.Context, session *ledger.Session) {
 
 // loseSite freezes the first and third members, and stops the servers at odd addresses. Each other server fences all of
 // those, and then writes as many bytes as its claims would take.
-func (t *traffic) loseSite(members processes, claims int) string {
+func (t *traffic) loseSite(members processes, claims int, lag time.Duration) string {
 	signal := func(signal syscall.Signal, which ...int) {
 		for _, i := range which {
 			_ = members[i-1].Process.Signal(signal) // A member that has ended shows in the calls.
 		}
 	}
+	signal(syscall.SIGSTOP, 5)
+	time.Sleep(lag)
 	began := time.Now()
 	signal(syscall.SIGSTOP, 1, 3)
+	signal(syscall.SIGCONT, 5)
 	t.loseOdd()
 	time.Sleep(lapseAfter)
 	signal(syscall.SIGUSR1, 2, 4, 5)

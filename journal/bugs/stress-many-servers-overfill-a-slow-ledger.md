@@ -1,6 +1,6 @@
 # Many servers admitted more calls than a slow ledger took
 
-**Open.** The fix holds in a model, but the script has not passed.
+**Open.** The fix holds in a model and in a smaller copy of the script, but the script itself has not passed.
 
 **Found by** a model that tested the system at its limits, and had written none of the code.
 
@@ -8,12 +8,13 @@
 
 **Cause.** Each server let at least 64 calls be in set-up, so the cluster's queue at the ledger grew with its servers. No server's own window was ever full, so none saw an overload.
 
-**Fix.** Once slow set-ups have grown by half, and to 2.4 s, a server has a ration as well as its window. It cuts that for each round of over 1.2 s, and adds one for each other. The cluster keeps 256 at least, and each server 4.
+**Fix.** A server has a ration as well as its window. It begins when the ledger's leader says that batches have waited for room for half a second, or else when slow set-ups have grown by half, and to 2.4 s.
+Once for each set-up's time the server cuts it, while that queue is over 0.2 s, or adds one. The cluster keeps 256 at least, and each server 4.
 A server whose ration keeps calls waiting is overloaded, and so refuses at once. The ration goes when set-ups are quick again.
 
 **Options that were not built.** Comparing with the quickest set-up, as the window does, fails here: when all servers queue at one ledger, the quickest creeps up with the rest.
 
-**Cost.** If rationing begins on disks so slow that every save takes over 1.2 s, the whole cluster sets up 256 calls at a time, shared evenly between its servers, until the disks recover.
+**Cost.** If something other than calls keeps the ledger behind, the whole cluster sets up 256 calls at a time, shared evenly between its servers.
 
 **The script** needs ten cores, and had six of a busy machine. Each row is one run, judged from 15 to 32 s after the disks slowed. It passes with a set-up of under 2.5 s.
 
@@ -22,9 +23,18 @@ A server whose ration keeps calls waiting is overloaded, and so refuses at once.
 | 1.2 s, which [refused calls needlessly](stress-ration-refuses-busy-server-on-slow-disks.md) | 120 | 2.8 s | 1.8 s | 3% |
 | The same, with all cores shared with other tests | 142 | 4.5 s | 2.8 s | 4% |
 | 2.4 s for 2 s, with cuts of a quarter | 135 | 4.7 s | 5.0 s | 27% |
-| 2.4 s for 1 s, with cuts in proportion, as now | 99 | 5.1 s | 2.1 s | 9% |
+| 2.4 s for 1 s, with cuts in proportion | 99 | 5.1 s | 2.1 s | 9% |
+| The leader's word, as now, on eleven cores of a machine at a load of over 100 | 203 | 4.0 s | 5.3 s | 8% |
 
-In the last run set-ups took up to 4.3 s before the disks slowed, so the cores were a limit too. From 33 s after, a typical one took 1.4 to 1.9 s, and 1 of 2,424 refusals took over 1 s.
-The next step is a run with room, and a look at why the first backlog lasts 25 s.
+In the last two runs set-ups took over 3 s before the disks slowed, so the cores were a limit too. The next step is still a run with room.
 
-**Test.** `TestManyServersAdmitWhatTheirLedgerTakes`, with 4, 24 and 100 servers.
+**A smaller copy** fits five cores: 8 servers, 194 calls a second, and builds whose least window is 256 KiB. Each row is one run. It showed why the first backlog lasted: slowness tells of a queue seconds late, and the calls admitted by then still have most of their saves to make.
+
+| The ration follows | Answered a second | Set-up: typical, worst | Refusals that took over 3 s, in the whole run |
+|---|---|---|---|
+| Slow set-ups | 87 | 2.8 s, 7.9 s | 140 |
+| The leader's word | 117 | 1.9 s, 4.6 s | 0 |
+
+**A wrong turn.** The leader's word at first replaced slowness altogether. A queue elsewhere, such as at a busy trunk's server, then grew to 3.7 s in the model. A model that checked the changed tests found that, and both now count.
+
+**Test.** `TestManyServersAdmitWhatTheirLedgerTakes`, with 4, 24 and 100 servers, and `TestManyServersAdmitWhatTheyCanSetUpThoughNobodyTellsThem`.

@@ -345,7 +345,7 @@ Models that had written none of the changes read these.
 
 ## A faster loss of a site
 
-A model that had written none of the changes read every edit to an existing test, script, judge, model or promise from 6d446954 to 80be8516. Those that only follow a signature or add a case are left out.
+A model that had written none of the changes read every edit to an existing test, script, judge, model or promise from 6d446954 to 7160f5ed. Those that only follow a signature or add a case are left out.
 
 | Test | Change | The reader's verdict |
 |---|---|---|
@@ -360,6 +360,7 @@ A model that had written none of the changes read every edit to an existing test
 | The simulation's judge of bills | It also holds callees that were never put through. | Stricter. |
 | The simulation's hunt group | Its excuse waits for the record. | As strict. It still needs a record with `no_answer`, which may now come later. |
 | `TestRareSeedsOfBillsThatStillFail` | It gains three seeds. | Two failed at 6d446954 too. 6665593 passed there, under the older judge. |
+| The mutant of the ledger's fence | Its pattern follows the new sweep. | The same check is cut out. |
 | `model/delivery.pml` | An owner may write before its first save. | As strict. The assertion is the same, and every old rule is still needed. |
 | P1, P3 and P5 | A drain resets no connection, and a resumed call survives a lost REFER. | Stronger. But a drain can now last 30 s for one phone that has gone. |
 | P12 | With `fixed` addresses, an emergency service that cannot be asked may be rung again. | Weaker in its words: the rest of an open bug has become an exception. |

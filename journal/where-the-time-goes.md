@@ -14,6 +14,8 @@ It also asks why each lost, misbilled or unrecorded call was so, and what the le
 
 The fourth asks where the bottleneck has moved with one plan for a site, a window that follows the round trip, saves as patches and carriers' lines. It also asks how many set-ups a second that cluster holds at a p99 under 1 s, and what gives way there.
 
+The last asks both again when that work has ended. Its cluster has six spare machines, so that those whose hosts steal the most can be left out. A second cluster, of 100 servers, asks whether `growth` now fills in its warm-up.
+
 ## What was run
 
 `scenarios/sites-fixed.yaml`, by the steps of `bench/growth/run`, on 60 virtual machines: servers and endpoints with 4 cores, members with 6. The sites were 70 ms apart and each 50 ms from the tie-breaker, with 0.1% loss.

@@ -63,7 +63,7 @@ A longer chain makes saves smaller and claims larger. For sealed values of 1,492
 
 A patch needs the serial of its base, so it cannot apply to another version. A save that supersedes one in flight does not know its base, and is whole. Those are 0.3% of saves, and were 6% on starved cores.
 
-**Fewer saves were not built.** A repaired call's saves each have evidence for its bill, or a CSeq that an heir could not guess. After the patches, all of them together are smaller than one was.
+**Fewer saves were not built.** A repaired call's saves each have evidence for its bill, or a CSeq that an heir could not guess. After the patches, three of them are about the size of one before.
 
 ## What the patches gain
 
@@ -76,8 +76,12 @@ The commit and its parent ran in turn, with fixed addresses and three new seeds.
 | The log in the 8 s around the loss, in MB | 6.2, 5.9, 6.3 | 2.6, 2.6, 2.7 |
 | The log in 20 s of plain use, in MB, from one longer run | 2.5 | 0.8 |
 | A claim's answer for each call, in bytes | 1,375, 1,367, 1,423 | 1,376, 1,424, 1,459 |
+| `bench/calls` on 3 cores: CPU for a call at 600 a second, in ms | 4.02, 3.83, 3.73 | 3.97, 3.83, 4.08 |
+| Its median set-up at 50 a second, in ms | 23, 19, 23 | 18, 21, 11 |
+| Its p99 there, in ms | 64, 41, 51 | 66, 48, 62 |
 
-No run lost a call or had a false takeover. All failed the judge for the probes that it sends to a dead fixed address, on both builds.
+No lab run lost a call or had a false takeover. On both builds, 19 to 38 of the 500 probe calls after the loss got no response, which fails the judge. I did not trace them.
+The CPU is the same within the noise. The p99 is higher in all three pairs, by 2 to 11 ms, but each rests on three calls of 300.
 
 On 60 machines the steady log fell from 9.3 to 2.9 MB/s. At 4,400 offered set-ups a second it was 15 MB/s and a save took 180 ms, so [the ledger is no longer the limit](where-the-time-goes.md). That build had the wider window too.
 
@@ -100,11 +104,14 @@ The barrier is the same: no call is claimed before each holder's word. The first
 | Fixed: from the last list to the last claim, in ms | 138, 119, 128 | 77, 99, 75 |
 | Fixed: writes of claims | 36, 37, 34 | 4, 7, 5 |
 | Floating: from the last list to the last claim, in ms | 282, 290, 231 | 303, 350, 341 |
+| The same with three more seeds, while the machine's other cores were busy | 544, 658, 487 | 449, 313, 275 |
+| In those, from the last holder's answer to the last bid, in ms | 110, 239, 103 | 13, 0, 9 |
 
-The floor is one write, which takes 52 ms there.
+The floor is one write, which takes 52 ms there. **With floating addresses the two series disagree**, since the time that connections take to be adopted varies by more than the change gains. Other tests of mine shared the first one's cores.
+One of its runs ended with a call whose record was not yet written, after the 3 s to which I had cut the settling.
 
 ## What stands in the way
 
-- **With floating addresses, the barrier.** A holder answers once it has adopted the address's connections and their phones have acknowledged what they were owed. That took 140 to 220 ms after the list, and is nearly all of the wait.
+- **With floating addresses, the barrier.** A holder answers once it has adopted the address's connections and their phones have acknowledged what they were owed. That took 140 to 370 ms after the list, and is nearly all of the wait.
 - **The values' bytes.** At full size the answers are 19 MB from one leader, or 160 ms at 120 MB/s. An heir could fetch them from the nearest member while its claim is written. That was not built, since the leader's processor was the limit on 60 machines, and not its link.
 - **Fresh pages.** Decoding and adopting took a survivor's loop 120 to 240 ms, and about half of the call store's samples were page faults.

@@ -13,3 +13,5 @@ The list of a dealt share, a new leader's tail and a lease's leeway have the sam
 | **One level for each release** | Chosen. Only a roll from a release is promised. |
 
 **So this is not fixed.** [The manual](../../docs/upgrades.md) says to stop every node between unreleased builds of one level.
+
+That way was tried from 6d446954. Its provisioning, records, registrations, archives and backup opened whole. With all four nodes killed under load and started on the new build, its live calls were taken over and each got its record.

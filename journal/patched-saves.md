@@ -113,5 +113,6 @@ One of its runs ended with a call whose record was not yet written, after the 3 
 ## What stands in the way
 
 - **With floating addresses, the barrier.** A holder answers once it has adopted the address's connections and their phones have acknowledged what they were owed. That took 140 to 370 ms after the list, and is nearly all of the wait.
+  In `sites-quarter`, with all the speed work, the lists came after 497 to 576 ms and **the last claim after 1.5 to 2.3 s, where it was 1.6**. Those runs were not traced. On the earlier build, calls' connections had been adopted 580 to 850 ms after that scenario's loss.
 - **The values' bytes.** At full size the answers are 19 MB from one leader, or 160 ms at 120 MB/s. An heir could fetch them from the nearest member while its claim is written. That was not built, since the leader's processor was the limit on 60 machines, and not its link.
 - **Fresh pages.** Decoding and adopting took a survivor's loop 120 to 240 ms, and about half of the call store's samples were page faults.

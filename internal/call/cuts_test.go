@@ -296,3 +296,37 @@ func TestACarrierGetsItsByeAfterACutOfAnIdleFixedServer(t *testing.T) {
 		})
 	}
 }
+
+// A server whose ends have all gone cannot tell that from a cut, which it waits out for minutes.
+func TestRecordDoesNotWaitOutACutForACalleeThatNeverResponded(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.phone("100").Off = true
+		a := w.carrier("first").Dial(reception)
+		w.wait(time.Second)
+		a.HangUp()
+		w.wait(5 * latency)
+		w.cutUplink(2*time.Minute, true)
+		w.wait(40 * time.Second)
+		if len(w.records) != 1 {
+			t.Fatalf("%d records", len(w.records))
+		}
+		expect(w, "that its leg has a doubt", w.records[0].Legs[1].DoubtMS > 0, true)
+		w.wait(2 * time.Minute)
+	})
+}
+
+func TestRecordOfACallThatRangAsTheClusterStoppedForHoursComesSoon(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a := w.carrier("first").Dial(reception)
+		w.rings(desk)
+		desk.Off = true
+		w.crash(3 * time.Hour)
+		w.findEnds(cluster.ManySilent)
+		w.wait(3*time.Hour + time.Minute)
+		expect(w, "the records", len(w.records), 1)
+		w.findEnds(cluster.InTouch)
+		a.HangUp()
+		w.wait(2 * time.Minute)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/call/path"
 	"stayline/internal/call/wiretime"
 	"stayline/internal/sip/txn"
 )
@@ -96,7 +97,7 @@ func (w *Watch) SettleCancel(pending bool, now time.Time, backlog time.Duration)
 	case w.found(declined) && !forgot:
 	case pending && now.Add(-backlog).Before(w.cancelDue()):
 		return 0
-	case forgot || !w.ringing.cancelHeld || w.Back().After(w.RangAt):
+	case forgot || !w.ringing.cancelHeld || w.Back().After(w.RangAt) || w.outwaited():
 		left := txn.Earliest(w.ringing.goneBy, w.RangAt.Add(txn.Timeout))
 		doubt = Bill{Exactly(w.RangAt), Moment{w.RangAt, w.RangAt, left}}.Doubt()
 	}
@@ -109,8 +110,16 @@ func (w *Watch) cancelDue() time.Time {
 		return time.Time{}
 	}
 	wait := byeCopies
-	if lost := w.lost().at; !lost.IsZero() { // A connection backs off for as long again as it was cut, and a cut is found some seconds late.
-		wait += max(0, w.Back().Sub(lost))
+	// A connection that lives backs off for as long again as it was cut, and a cut is found some seconds late.
+	if cut := w.Back().Sub(w.lost().at); cut > 0 && cut <= path.LongestCut {
+		wait += cut
+	}
+	if w.outwaited() {
+		return txn.Latest(w.CancelledAt.Add(txn.Timeout), w.Back().Add(wait))
 	}
 	return txn.Latest(w.CancelledAt, w.Back(), w.probes.postponedAt).Add(wait)
 }
+
+// outwaited reports whether a fault that is not over has kept a callee's final response away for as long as an answer lasts
+// without our ACK.
+func (w *Watch) outwaited() bool { return w.probes.postponedAt.Sub(w.CancelledAt) > txn.Timeout }

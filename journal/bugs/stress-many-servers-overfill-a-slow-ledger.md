@@ -1,6 +1,6 @@
 # Many servers admitted more calls than a slow ledger took
 
-**Open.** The fix holds in a model and in a smaller copy of the script, but the script itself has not passed.
+**Open.** The fix holds in a model. A smaller copy of the script has passed two runs of three, and the script itself none.
 
 **Found by** a model that tested the system at its limits, and had written none of the code.
 
@@ -33,7 +33,11 @@ In the last two runs set-ups took over 3 s before the disks slowed, so the cores
 | The ration follows | Answered a second | Set-up: typical, worst | Refusals that took over 3 s, in the whole run |
 |---|---|---|---|
 | Slow set-ups | 87 | 2.8 s, 7.9 s | 140 |
-| The leader's word | 117 | 1.9 s, 4.6 s | 0 |
+| The leader's word alone | 117 | 1.9 s, 4.6 s | 0 |
+| Both, as now, on a busier machine | 88 | 2.4 s, 7.4 s | 0 |
+| The same again, which fails | 104 | 2.5 s, 5.6 s | 0 |
+
+Refusals are now quick, but set-ups are at the limit. Our reading is that the least ration binds: 256 calls at 100 a second take 2.5 s. A lower one was not tried.
 
 **A wrong turn.** The leader's word at first replaced slowness altogether. A queue elsewhere, such as at a busy trunk's server, then grew to 3.7 s in the model. A model that checked the changed tests found that, and both now count.
 

@@ -363,5 +363,5 @@ A model that had written none of the changes read every edit to an existing test
 | The mutant of the ledger's fence | Its pattern follows the new sweep. | The same check is cut out. |
 | `model/delivery.pml` | An owner may write before its first save. | As strict. The assertion is the same, and every old rule is still needed. |
 | P1, P3 and P5 | A drain resets no connection, and a resumed call survives a lost REFER. | Stronger. But a drain can now last 30 s for one phone that has gone. |
-| P12 | With `fixed` addresses, an emergency service that cannot be asked may be rung again. | Weaker in its words: the rest of an open bug has become an exception. |
-| `test/repro/phones-lone-backup-refused-after-outage` | Its steps moved to a library. | The same. Its variant with a restart is expected to fail, and is listed as a limit. |
+| P12 | While the store takes no writes, an emergency service that cannot be asked may be rung again. | Weaker: the rest of an open bug had become an exception, for addresses that move too. The sentence is gone, and the bug is a known issue. |
+| `test/repro/phones-lone-backup-refused-after-outage` | Its steps moved to a library. | The same. Its variant with a restart is expected to fail, and is a known issue, since [its proof](bugs/phones-lone-backup-refused-after-restart.md) does not cover the script. |

@@ -51,6 +51,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [slow-moves](slow-moves.md): Addresses that take seconds to move, as in a cloud.
 - [cluster-ipv6](cluster-ipv6.md): Fencing and moving IPv6 addresses.
 - [fixed-address-silence](fixed-address-silence.md): Where the silence goes when addresses cannot move.
+- [reinvites-of-a-site](reinvites-of-a-site.md): Which ends are last after a site's loss and why, and how carriers' turns are given out.
 - [stranded-reinvites](stranded-reinvites.md): Saving a call whose re-INVITE went to a dead address.
 - [ordinary-networks](ordinary-networks.md): Fragments, stateful firewalls and second interfaces.
 - [sites](sites.md): Placing work by site, rack and segment.

@@ -12,3 +12,5 @@ The turns keep their times, so the carrier's rate holds.
 **Options that were not built.** Sending the answer at once would double the rate. Booking two turns for each end would halve it for carriers that never challenge.
 
 **Tests.** `TestEndsWithoutAudioTakeTheTurnsOfThoseThatCanWait` and `TestAChallengedReinviteOfAnEndWithoutAudioStaysUrgent`. No whole cluster has shown the gain.
+
+[Lines](../reinvites-of-a-site.md) have since replaced the changing of places, and `TestEndsWithoutAudioGoFirstInTheWholeCluster` its test.

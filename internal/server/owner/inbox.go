@@ -15,13 +15,23 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-// Deliver takes the message if this server runs its call.
+// Deliver takes the message if this server runs its call. Word of a refusal is for the call that has responded, and so
+// does not wait for the write of one that a repeated INVITE began anew.
 func (o *Owner) Deliver(message peer.ToOwner) bool {
 	c := o.calls[message.Call]
-	if c != nil {
-		o.deliver(c, message)
+	if c == nil || message.Refused && !c.admitted() {
+		return false
 	}
-	return c != nil
+	o.deliver(c, message)
+	return true
+}
+
+// passOn is for a message whose call is dropped. If this server has claimed the call since, a look-up would hold the
+// message until that call's end.
+func (o *Owner) passOn(message peer.ToOwner) {
+	if !o.Deliver(message) {
+		o.Router.LookUp(message)
+	}
 }
 
 // Wake has a call take a step, and reports whether this server runs it.

@@ -78,7 +78,7 @@ func (c *hosted) keepEnding(event call.Event) {
 		if request, is := event.Message.(*sipgo.Request); is && request.IsInvite() {
 			return
 		}
-	case call.FlowFailed, call.HangUp, call.Refused:
+	case call.FlowFailed, call.HangUp:
 	default:
 		return
 	}

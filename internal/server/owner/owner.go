@@ -194,13 +194,13 @@ func (o *Owner) drop(c *hosted) {
 	for _, event := range c.queue {
 		switch event := event.(type) {
 		case call.Received:
-			o.Router.LookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{
+			o.passOn(peer.ToOwner{Call: c.id, SIP: &peer.SIP{
 				Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late, Calm: event.Calm, After: event.After, MayBeThird: event.MayBeThird,
 			}})
 		case call.HangUp:
-			o.Router.LookUp(peer.ToOwner{Call: c.id, HangUp: true})
+			o.passOn(peer.ToOwner{Call: c.id, HangUp: true})
 		case call.Refused:
-			o.Router.LookUp(peer.ToOwner{Call: c.id, Refused: true})
+			o.passOn(peer.ToOwner{Call: c.id, Refused: true})
 		}
 	}
 	c.queue = nil

@@ -75,6 +75,15 @@ No run had a false takeover or a lost call. Each failed for probes that a carrie
 
 The first row's last run had a late election, which the tail could then cause. Five lost servers are too few for the plan to gain much, and the worst silence is a re-INVITE's.
 
+With addresses that move, 6 servers and 700 calls, 6d446954 and a build with all of this release's speed work ran in turn. All six runs kept every limit, with no false takeover.
+
+| Build | Quiet | Listed | Last claim | Silence: p99, and worst |
+|---|---|---|---|---|
+| 6d446954 | 409, 421, 317 | 907, 693, 564 | 1,252, 914, 675 | 239, 268, 241; 244, 270, 262 |
+| The newer | 383, 470, 400 | 383, 470, 400 | 766, 885, 816 | 223, 262, 242; 242, 1,318, 462 |
+
+The lists no longer cost anything, but the last claim **misses its 710 ms**: it comes 400 ms after quiet, and waits for the connections' marks. The worst silence was longer in two runs, in two calls and in one, with packets lost. Those were not traced.
+
 ### The round trips, and what stands in the way
 
 | Step | Round trips of 50 ms | Why it stays |

@@ -22,7 +22,20 @@ Models that had written none of the code saw or read these while they tested c6a
 - A queue's longest wait, a parked call's return and a transfer's timers have not been tried in a cut. A takeover probably restarts the 10 minutes for which a call waits one out.
 - A claim's answer could pass 256 MiB, and an unsaved emergency call's copy a link's frame of 256 KiB. Both were only read.
 - At full size and with 1% loss, two saved calls of c6a36477 stayed silent until their ends hung up. That has not been run again.
-- The ledger's bulk traffic and snapshots are marked CS5, which common switches put in audio's queue.
+
+## Recorded loads after the work on a site's loss
+
+Each of these showed once or twice, with syncs of 0.4 to 1 s or on starved cores.
+
+- A callee on TCP answered as a site was cut, and was taken for dead. Its leg of 14 s was billed nothing, with no doubt. Another call was 3.2 s short, and a consultation's leg of 2.1 s was billed nothing, both with no doubt.
+- A caller that got 503 as its call's owner was lost can still get 100 and 180, and its callee rings until the heir has saved the end.
+- A carrier's INFO went to a lost fixed address, timed out and ended its call. P1 excepts only a re-INVITE and a REFER.
+- After a cut of every uplink, a carrier's TCP connection was reset, five of its calls got 408, and three ended when an INFO timed out.
+- Two SRTP streams were unreadable for about 1.1 s, and one call was silent for 5.2 s.
+- Two pick-ups got 503 and were recorded as 404.
+- In a starved run, seven requests of an old epoch came up to 5.9 s late, and two servers briefly sent audio from one address. The proxy between the sites was probably starved too.
+- Two INFOs came with an old epoch's CSeq, 2 and 4.6 s after the claim. They read as the heir's repeats of saved digits, and each digit arrived once.
+- On crowded cores, two recordings had packets twice or out of order. `sound-soak 1 130 3 full-two slow` fails, since a refused recording's retry falls into a second time of full disks.
 
 ## Calls and sound
 

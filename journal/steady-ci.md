@@ -155,3 +155,8 @@ The test took any text with "on hold" for success, which the page's message for 
 ## A deadlock that was none
 
 On a crowded machine `scripts/races` reached its time limit, and failed for two goroutines that had waited five minutes for etcd's read lock. No goroutine held it. A member takes that lock for good when it abandons a failed root, so that nothing of it touches its successor's database. The script now leaves out waits for that lock, and for the one on commits that queue behind it. A holder of either that is itself stuck on another lock still shows. The deadlock that it was written for was on other locks, and still fails it.
+
+## An hour's recording under the race detector
+
+`TestLateSoundClosesARecordingsGapsAlsoInS3AndBackups` failed once, in a run that shared its machine with several builds and clusters, at a load of 57. All three members took too long over the same request, which suggests that the disk stood still.
+That was not confirmed. The test takes 6 s alone, 19 s with 24 busy loops on its four cores, and 24 s beside four writers that fill the disk's cache, and it passed each time. None of the code that it runs for sound had changed.

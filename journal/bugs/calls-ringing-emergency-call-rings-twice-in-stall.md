@@ -23,6 +23,6 @@ After any other refusal, or 4 s without a response, the call is dialled anew as 
 **Cost.** An answer is up to 1 s late. A carrier that ignores all but its trunk's address puts the next try off by 4 s. An end that wrongly accepts a re-INVITE while it rings is billed from then.
 
 **What is left.** A service that has sent no response with a tag, that has forked, or whose early media has lost its anchor, is still dialled anew. Its early media could not be moved before its answer, and a caller may already be talking in it.
-Where addresses move, that breaks P12, by which nobody rings twice. It is an open bug with no test yet.
+Where addresses move, that breaks P12, by which nobody rings twice. It is [an open bug](untagged-emergency-call-is-dialled-twice-in-stall.md).
 
 **Test.** `TestAnEmergencyCallRingsOnceThoughItsTrunksServerIsLost`, and the script of this name.

@@ -345,7 +345,7 @@ Models that had written none of the changes read these.
 
 ## A faster loss of a site
 
-A model that had written none of the changes read every edit to an existing test, script, judge, model or promise from 6d446954 to 7160f5ed. Those that only follow a signature or add a case are left out.
+A model that had written none of the changes read every edit to an existing test, script, judge, model or promise from 6d446954 to 7160f5ed, and another those up to 51deca5b. Those that only follow a signature or add a case are left out.
 
 | Test | Change | The reader's verdict |
 |---|---|---|
@@ -365,3 +365,4 @@ A model that had written none of the changes read every edit to an existing test
 | P1, P3 and P5 | A drain resets no connection, and a resumed call survives a lost REFER. | Stronger. But a drain can now last 30 s for one phone that has gone. |
 | P12 | While the store takes no writes, an emergency service that cannot be asked may be rung again. | Weaker: the rest of an open bug had become an exception, for addresses that move too. The sentence is gone, and the bug is a known issue. |
 | `test/repro/phones-lone-backup-refused-after-outage` | Its steps moved to a library. | The same. Its variant with a restart is expected to fail, and is a known issue, since [its proof](bugs/phones-lone-backup-refused-after-restart.md) does not cover the script. |
+| `test/repro/gray-common-stalls-fence-healthy-servers` | It is listed as the test of [an open bug](bugs/gray-common-stalls-still-replace-one-server.md). | The script is the same, but `test/open` now expects it to fail, so a return of the older, larger bug would pass there. `test/repro/run` still calls its failure a bug. |

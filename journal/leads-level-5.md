@@ -8,7 +8,6 @@ Models that had written none of the code saw or read these while they tested c6a
 - Three calls whose blind transfer was under way in a cut of every uplink were 5 to 6 s off by a load's judge, with no doubt. In the one that was read, the call ended with its transferor, as the manual says of a transfer that is not made.
 - On crowded cores, a caller on TCP was billed 1.05 s too long, and in an audit a leg of 0 s was billed 501 ms.
 - A silent end that ignores our BYE now gets a doubt of 41 s, where it had none.
-- On disks of 0.5 to 0.9 s, a carrier's INVITE got both 503 and 200 after a crash, and two pick-ups that got 503 have records that say 404.
 
 ## Clusters
 
@@ -27,7 +26,7 @@ Models that had written none of the code saw or read these while they tested c6a
 
 Each of these showed once or twice, with syncs of 0.4 to 1 s or on starved cores.
 
-- A callee on TCP answered as a site was cut, and was taken for dead. Its leg of 14 s was billed nothing, with no doubt. Another call was 3.2 s short, and a consultation's leg of 2.1 s was billed nothing, both with no doubt.
+- A callee on TCP answered as a site was cut, and was taken for dead. Its leg of 14 s was billed nothing, with no doubt. By reading, `SettleCancel` gives none while our CANCEL is held and the leg has been told of no fault. Another call was 3.2 s short, and a consultation's leg of 2.1 s was billed nothing, both with no doubt.
 - A caller that got 503 as its call's owner was lost can still get 100 and 180, and its callee rings until the heir has saved the end.
 - A carrier's INFO went to a lost fixed address, timed out and ended its call. P1 excepts only a re-INVITE and a REFER.
 - After a cut of every uplink, a carrier's TCP connection was reset, five of its calls got 408, and three ended when an INFO timed out.

@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The last table](#the-last-table) and [what stands in the way](#what-stands-in-the-way) are the present state. The rest is in the order in which it happened.
+
 ## The questions
 
 These were written before any machine was started. The main job at full size needs about 60 cores, and has never been run to its end.
@@ -84,6 +86,40 @@ The other site held the leader, and servers were scraped every 15 s, not every s
 
 The members computed for 13% of their time, sent for 22%, waited for the disk for 4% and lost 19% to their hosts. A sync took 4 ms.
 Only registration and a typical set-up are within twice their limits. Claims take six times theirs.
+
+## More calls
+
+The same scenario with shorter calls, so that 30,000 are still up. The rate holds for 30 s before the loss and 30 s after it. Both runs are void, as the lab was 0.6 and 1.2 s late.
+
+| Set-ups a second | Build | Before the loss: typical, slowest 1% | The leader takes and sends | Claims: half, 90%, last | Median and worst silence | Saved calls lost |
+|---|---|---|---|---|---|---|
+| 225 | The second table's | 258, 888 ms | | 1.8, 2.1, 2.9 s | 1.7, 12.7 s | 22 |
+| 1,000 | The first table's | 271, 1,020 ms | 20 and 75 MB/s | 8.4, 10.5, 10.8 s | 3.6, 14.6 s | 173 |
+| 2,000 | The second table's, and one read for a scrape | 365 ms, 9.6 s; 9% were refused | 30 and 120 MB/s | 1.5, 1.9, 2.1 s | 1.8, 14.0 s | 56 |
+
+So the cluster carries 1,000 a second, and **its limit is about 1,800**. One starved server was replaced in the last run, which caused some of the refusals.
+
+No run after the first had a second owner, a double registration or a double record. The judge's other findings, as far as I traced them:
+
+| Finding | Reading |
+|---|---|
+| Up to 85 missing records, and stuck ends | The cluster still had as many live calls. In the two that I read, a phone had hung up after the loss before any re-INVITE had reached it. |
+| Up to 1,463 wrong bills, some 2 minutes short | The examples are needless doubts of 2 s, and calls that outlived or ended in the takeover. Most calls have no audio to witness their length. **Not traced further.** |
+| 392 and 794 reports of another call's audio, at the two high rates | All but 10 came from another port than the end's own anchor, to a port that the lab had used again. The 10 fit the same cause, since all of a share's ends have one address. **That is not confirmed.** |
+| Up to 703 needless re-INVITEs | In the one that I read, the observer learnt of the takeover 2 s after the re-INVITE. |
+| Stale audio, and one stale OPTIONS obeyed 0.2 s after a fence | The examples are of starved machines. My reading is that their tunnels held packets that had passed the gate. |
+
+## What stood in the way then
+
+| Obstacle | Measurement | What to try |
+|---|---|---|
+| **The ledger takes 20 to 30 MB/s between sites.** Its leader keeps 2 MiB unapplied, and a commit takes 70 to 100 ms. | At 2,000 set-ups a second it took 30 MB/s while 4 to 6 MB waited, with two of the leader's six cores idle. After the loss it took 20 to 23 MB/s for over 14 s, and up to 12 MB waited. | A window that follows the round trip; smaller saves, since a call costs about 17 KB; fewer saves for a repaired call |
+| **A site is detected at its longest lease.** Nine of the 18 had 160 or 166 ms, and three had lengthened theirs to 626. | A typical lost server was reported after 244 ms, and the last after 732. The first anchors came after that. | Find why lists wait for the last fence |
+| **A carrier's rate.** With fixed addresses each of its ends on the lost site needs a re-INVITE. | The second busiest got about 8,800 that it accepted and 5,700 that it refused, in 24 s, at a limit of 1,000 a second. Its ends moved after 6.3 s typically, and phones after 2. The lab's carrier was up to 0.8 s late, and counts repeats. | Count why an end gets more than one; run without the limit |
+| **Heirs are uneven.** | A survivor took 0 to 3 of the 18 addresses, and 220 to 1,478 calls. My reading is that each fence changes the deal. | One fence for a site |
+| **Fresh memory.** Nothing is collected just after a fence, and new pages are dear on these machines. | Page faults took 23 to 25% of a survivor's time in the first 3 s. | Keep that room mapped |
+| **The directory is handled by one process at a time.** | 21 s, while the servers waited for 75% of it | |
+| **The machines.** | The kernel and the tunnel take twice what Stayline computes, and no run was free of a starved machine. | Real machines with addresses that move |
 
 ## The third table
 
@@ -174,41 +210,84 @@ On the same machines and build, the lab's arrivals were raised every 12 s, by a 
 
 The ledger is no longer the limit: its log took 15 MB/s at the top, and under 3 MB waited. The slowest 1% came at every rate from servers that had lost 60 to 70% of their cores, and went on taking calls. From 2,500 a second the holder of the busiest trunk, which has a quarter of the carriers' calls, refused the most.
 
-## More calls
+## The last table
 
-The same scenario with shorter calls, so that 30,000 are still up. The rate holds for 30 s before the loss and 30 s after it. Both runs are void, as the lab was 0.6 and 1.2 s late.
+This is 9b27e0a4, with all the work on speed. **The verdict is `fail`, the run is valid, and its tail is worse than the third table's**: 17 saved calls were lost, the worst silence was 12.5 s, and 1,652 calls had no record when it ended.
+The silence was 1.2 s typically, with a p99 of 8.6 s. There was no false takeover, second owner or double record. The lab was 128 ms late at most, and the lost machines went silent within 20 ms.
 
-| Set-ups a second | Build | Before the loss: typical, slowest 1% | The leader takes and sends | Claims: half, 90%, last | Median and worst silence | Saved calls lost |
+It is a harder case than the two before it, in two ways. The leader was in the other site, so **the holder of the busiest trunk was lost too**, and that carrier had 5,399 ends to be told, where the most had been 2,501.
+And the hosts stole 17 to 24% of the survivors' cores, and 40 to 50% of three, although the six worst machines of 66 had been left out. So the tables do not show what the changes gain at full size, except where a row is compared below.
+
+| Phase | Limit | Half, 90% and the last of the servers | One request: typical, slowest 1% | Computing, sending, disk, stolen, waiting, % | Waiting for | Why the last were last |
 |---|---|---|---|---|---|---|
-| 225 | The second table's | 258, 888 ms | | 1.8, 2.1, 2.9 s | 1.7, 12.7 s | 22 |
-| 1,000 | The first table's | 271, 1,020 ms | 20 and 75 MB/s | 8.4, 10.5, 10.8 s | 3.6, 14.6 s | 173 |
-| 2,000 | The second table's, and one read for a scrape | 365 ms, 9.6 s; 9% were refused | 30 and 120 MB/s | 1.5, 1.9, 2.1 s | 1.8, 14.0 s | 56 |
+| Directory applied | 4 s | All within the command's 23.2 s | | 2, 9, 0, 9, 80 | The command, and then one node | No tail |
+| Phones registered | 42 s | 42.6, 42.7, 42.8 s | 271, 615 ms | 10, 18, 0, 19, 53 | Phones, and 95 ms for a write | No tail |
+| Calls set up | 72 s | 72.1, 72.3, 72.4 s | 198, 847 ms | 10, 27, 0, 18, 46 | Calls, and 102 ms for a save | No tail |
+| Detection | 185 ms | 379, 582, 667 ms | 230, 573 ms for one lost server | 17, 36, 0, 24, 24 | Leases of up to 303 ms | Slower machines. The first survivor knew of all 18 after 362 ms. |
+| Fence | 255 ms | 489, 667, 824 ms | 311, 823 ms | 17, 36, 0, 23, 23 | Detection and one write | The same, 89% busy |
+| Anchors open | 305 ms | 564, 844, 1,104 ms | 426, 843 ms | 17, 37, 0, 23, 23 | Quiet | The same |
+| Claims | 355 ms | 1.16, 1.46, 1.62 s | 0.64, 1.10 s for one call's commit | 18, 38, 0, 23, 21 | The heirs' own cores. A write took 120 ms. | Slower machines. Heirs took 683 to 848 calls. |
+| Re-INVITEs to phones | 550 ms | 4.7, 10.0, 15.7 s | 1.6, 5.1 s | 22, 39, 0, 19, 20 | Full loops: a call took its first step after 1.4 s typically | A slower machine, whose loop collapsed |
+| Re-INVITEs to carriers | 5.4 s | 7.5, 31.4, 31.4 s | 2.2, 12.3 s | 20, 37, 0, 17, 26 | The busiest carrier's turns | That machine and a second like it |
+| Audio back | 550 ms | 6.5, 10.5, 12.4 s | 1.7, 8.8 s | 22, 39, 0, 19, 20 | The slower re-INVITE | The same |
+| New calls ring | 305 ms | Over 18 s on most | 0.24, 6.2 s | 20, 37, 0, 19, 24 | Full loops | Of new calls, 90% were slow or refused in the first 4 s, 19% after 8 s and 14% after 20 s. |
 
-So the cluster carries 1,000 a second, and **its limit is about 1,800**. One starved server was replaced in the last run, which caused some of the refusals.
+The members computed for 12% of their time, sent for 24% and waited for the disk for 5%. No server ran out of files.
 
-No run after the first had a second owner, a double registration or a double record. The judge's other findings, as far as I traced them:
+### Each failure of that run
 
-| Finding | Reading |
+| Finding | Cause |
 |---|---|
-| Up to 85 missing records, and stuck ends | The cluster still had as many live calls. In the two that I read, a phone had hung up after the loss before any re-INVITE had reached it. |
-| Up to 1,463 wrong bills, some 2 minutes short | The examples are needless doubts of 2 s, and calls that outlived or ended in the takeover. Most calls have no audio to witness their length. **Not traced further.** |
-| 392 and 794 reports of another call's audio, at the two high rates | All but 10 came from another port than the end's own anchor, to a port that the lab had used again. The 10 fit the same cause, since all of a share's ends have one address. **That is not confirmed.** |
-| Up to 703 needless re-INVITEs | In the one that I read, the observer learnt of the takeover 2 s after the re-INVITE. |
-| Stale audio, and one stale OPTIONS obeyed 0.2 s after a fence | The examples are of starved machines. My reading is that their tunnels held packets that had passed the gate. |
+| 1,652 missing records, and 3,143 stuck ends and calls | **One server's loop collapsed.** It owned 1,650 of the 1,653 calls that were left. Its host took 40 to 50% of its cores, and it was dealt a full share. In the next 90 s it used a whole core, ended about 150 calls and dropped 94,000 of their messages, while its saves took 130 to 220 ms. It kept its lease, and never asked to be replaced. |
+| | Its timers were on time again 2 minutes after the loss, and 9 of 100 such calls had their records by then. So the records seem to be late and not lost, but I did not see the rest arrive. My reading is that `stepTogether` steps 256 calls and then waits behind all new input, so that a long queue starves the calls. **That is not confirmed, not fixed and has no test.** |
+| 17 lost calls | In 14 an end gave up after 6 to 15 s of silence, in a call with the busiest carrier. It got 180 to 810 re-INVITEs a second for 11 s, where it takes 1,000, and refused 27. I did not find why its turns went unused. One more waited for another carrier, and the last two were not read. |
+| 18 repeated CSeqs, and 3 of them obeyed | Of the 12 that the report names, 11 were in calls without a record. They came 44 to 62 s after the loss, and fit copies that the late loop sent after the end had forgotten the request. |
+| 251 wrong bills | 144 had a needless doubt, and 107 were short within their doubt. None was long or beyond its doubt. A second starved server had 109 of them. |
+| 1,235 wrong refusals, 134 phones that did not ring, 63 reconnections, 2 missing re-INVITEs | Not matched one by one. They include the two kinds that the lab causes, as in the third table. |
+
+The same ramp of set-ups then ran on those machines. It is void, since the lab ran 767 ms late once, and one starved server was replaced twice.
+
+| Calls placed a second | Set-up: typical, 90%, 99% | Refused | A save | The servers: computing, sending, stolen, waiting, % |
+|---|---|---|---|---|
+| 1,000 | 0.23 s, 0.5 to 0.7 s, 3.7 to 4.7 s | 4% | 98 ms | 17, 30, 15, 37 |
+| 2,000 | 0.26 s, 0.7 to 1.2 s, 3.3 to 8.7 s | 4% | 103 ms | 18, 28, 19, 34 |
+| 2,500 | 0.29 s, 1.1 to 1.8 s, 5.2 to 6.3 s | 10% | 104 ms | 21, 30, 17, 31 |
+| 2,900 | 0.31 s, 1.3 to 1.4 s, 5.1 to 5.4 s | 13% | 98 ms | 22, 32, 15, 30 |
+| 4,300 | 0.49 s, 1.9 to 2.1 s, 5.9 to 8.1 s | 35% | 122 ms | 25, 33, 17, 24 |
 
 ## What stands in the way
 
-| Obstacle | Measurement | What to try |
-|---|---|---|
-| **The ledger takes 20 to 30 MB/s between sites.** Its leader keeps 2 MiB unapplied, and a commit takes 70 to 100 ms. | At 2,000 set-ups a second it took 30 MB/s while 4 to 6 MB waited, with two of the leader's six cores idle. After the loss it took 20 to 23 MB/s for over 14 s, and up to 12 MB waited. | A window that follows the round trip; smaller saves, since a call costs about 17 KB; fewer saves for a repaired call |
-| **A site is detected at its longest lease.** Nine of the 18 had 160 or 166 ms, and three had lengthened theirs to 626. | A typical lost server was reported after 244 ms, and the last after 732. The first anchors came after that. | Find why lists wait for the last fence |
-| **A carrier's rate.** With fixed addresses each of its ends on the lost site needs a re-INVITE. | The second busiest got about 8,800 that it accepted and 5,700 that it refused, in 24 s, at a limit of 1,000 a second. Its ends moved after 6.3 s typically, and phones after 2. The lab's carrier was up to 0.8 s late, and counts repeats. | Count why an end gets more than one; run without the limit |
-| **Heirs are uneven.** | A survivor took 0 to 3 of the 18 addresses, and 220 to 1,478 calls. My reading is that each fence changes the deal. | One fence for a site |
-| **Fresh memory.** Nothing is collected just after a fence, and new pages are dear on these machines. | Page faults took 23 to 25% of a survivor's time in the first 3 s. | Keep that room mapped |
-| **The directory is handled by one process at a time.** | 21 s, while the servers waited for 75% of it | |
-| **The machines.** | The kernel and the tunnel take twice what Stayline computes, and no run was free of a starved machine. | Real machines with addresses that move |
+**Every target for `sites-fixed` is missed.** The third table had calm hosts and no false takeover, the fourth had one, and the last had none.
 
-## What it found
+| | Limit | Target | Third table | Fourth | Last | What stands in the way |
+|---|---|---|---|---|---|---|
+| Detection, on the last server | 185 ms | 370 ms | 432 ms | 1,404 ms | 667 ms | Starved machines, which have long leases when lost and hear late when they survive. A typical report takes 230 ms. |
+| The last claim | 355 ms | 710 ms | 1.96 s | 3.17 s | 1.62 s | The heirs' cores. 99% of the claims were committed after 1.1 s, and two heirs spent 18 and 25% of their first 2 s on page faults. |
+| The last re-INVITE to a phone | 550 ms | 1.1 s | 9.6 s | 9.1 s | 15.7 s | On these machines 90% of the calls had taken their first step only after 2.0 s, and a starved heir gets as many as the others. |
+| The last to a carrier | 2.5, 2.4 and 5.4 s | 1.2 times that | 10.8 s | 13.1 s | 31.4 s | The same, and turns that go unused: the busiest carrier got half of its rate. |
+| Worst silence | | Under 5 s | 7.5 s | 9.2 s | 12.5 s | The two rows above |
+| Saved calls lost | | 0 | 3 | 1 | 17 | That carrier's turns |
+| New calls ring within 1 s again | 305 ms | 1 s | 10.5 s | Over 20 s | Over 20 s | Starved servers go on taking calls, and carrying their phones' messages. |
+| Set-ups a second at a p99 under 1 s | | 5,000 | 225 held; no more tried | 225 held; 1,000 did not | 225 held; 1,000 did not | The same at any rate, and from 2,500 the one server that holds the busiest trunk. About 2,800 a second were accepted at the top, with saves of 122 ms. |
+
+`sites-quarter` and `harborline` run on one machine, and their figures are in [Performance](../docs/performance.md#sites).
+
+The wait has moved from coordination to the survivors' processors. In the first 10 s they were idle for 20% of the time and computed for 22%, while the kernel and the tunnel took 39% and their hosts 19%.
+So the next steps are to give a slow server less, to have one whose calls fall far behind shed them or be replaced, and to spare the 5,000 probes a second that follow a loss.
+
+These did improve at full size. Each entry has what its changes gained by themselves, on one machine.
+
+| | Third table | Last | Entry |
+|---|---|---|---|
+| A typical lost server's calls are listed after | 1,101 ms | 426 ms | [The ledger's window and links](ledger-window.md), [a new leader's first write](store-first-write.md) |
+| A typical claim is committed after | 1.35 to 1.44 s | 0.64 s | The same, and [patched saves](patched-saves.md) |
+| A save in the first 10 s | 130 ms, and up to 280 | 90 ms | The same |
+| The log at 225 set-ups a second | 9.3 MB/s | 2.9, in the fourth table | [Patched saves](patched-saves.md) |
+| Calls that an heir takes | 160 to 1,463 | 683 to 848 | [One plan for a site](one-plan-for-a-site.md#one-list-and-one-deal), [leeway](leeway.md) |
+| A typical phone is moved after | 2.0 s | 1.6 s | [The re-INVITEs of a lost site](reinvites-of-a-site.md) |
+| The typical silence | 1.7 s | 1.2 s | All of them |
+
+## What the first runs found
 
 ### The first run: the ledger stopped
 
@@ -236,6 +315,8 @@ Neither shows in a small cluster, and the second not in the lab's own network, w
 
 ## A hundred servers
 
+The present state is [at the end](#after-the-work-on-speed).
+
 The question, written before the machines were started: does `growth` pass with 100 servers now, and does a rack's loss take under 1 s, where it [took 2.8](separate-machines.md#with-the-ledger)?
 It needs 100 servers of 3 cores, 5 members of 6, and 30 machines of 4 for the endpoints.
 
@@ -248,4 +329,22 @@ A follower moved 28,000 packets a second. The last run that filled had members o
 My wrong guess: the first collapse was my own scraping. Each scrape read the ledger once for every server, which made 10,000 reads a second, and the second run had one read for a scrape and a scrape every 15 s. It collapsed in the same way.
 The first run also showed a server spending 47% of its time in sorting all servers for each doubted trunk, to find who gives a second opinion. It now counts them instead. Both changes stay.
 
-All the runs took 341 core-hours.
+Those runs took 341 core-hours.
+
+### After the work on speed
+
+On 9b27e0a4 and machines of the same sizes, **`growth` fills**. The directory took 39 s. After its own warm-up it had all 600,000 phones and 80,515 calls, and no call had been refused while they were placed at 2,300 a second.
+Saves then took 37 to 125 ms, and set-ups 60 to 200 ms typically, with a p99 of 0.2 to 2.1 s. The leader's machine moved 34,000 packets a second each way, and at most 5 MB waited.
+
+The run went on through its faults. **Its verdict is `fail`, and it is void**: from the rack's loss on, the lab ran up to 7.7 s late, and it dropped 2.2 million packets of 19.7 million itself.
+
+| | Silence: median, p99, worst, ms | Reported | Fenced | Listed | Claimed |
+|---|---|---|---|---|---|
+| One server, 1,542 calls | 318, 498, 498 | 234 | 254 | 350 | 453 |
+| The rack, 13,410 calls | 492, 6,361, 11,457 | 698 | 734 | 1,279 | 2,122 |
+
+It had 1 false takeover, 23 lost calls, 4 missing records, 10 stuck ends or calls, 17 wrong refusals, 2 missing re-INVITEs and a wrong hold state. Of the lost calls, 21 ended when the end's session timer ran out.
+Of 1,607 wrong bills, 1,114 had a needless doubt and **491 were too long, by up to 33 s**. All but 14 ended after the rack's loss, and 1,496 in the final hang-up.
+A late lab may have delayed or dropped those BYEs and refreshes, but **I traced none of this**. The endpoints' logs were too large to fetch at once, and I gave the machines back before I noticed.
+
+The third table and all later runs took 238 core-hours.

@@ -35,6 +35,7 @@ If you read only five entries, take [call-as-one-value](call-as-one-value.md), [
 - [collector-in-a-takeover](collector-in-a-takeover.md): The garbage collector's part in the worst silence.
 - [boot-storm](boot-storm.md): A takeover while all phones boot.
 - [drains](drains.md): Drains that make before they break.
+- [stalls-in-a-drain](stalls-in-a-drain.md): What stalls a busy server while a site is drained, and the large runs after that work.
 - [outages](outages.md): Calls through an outage that outlasts a SIP transaction.
 - [panics](panics.md): Keeping one call's panic from crashing each server in turn.
 

@@ -36,6 +36,18 @@ Each of these showed once or twice, with syncs of 0.4 to 1 s or on starved cores
 - Two INFOs came with an old epoch's CSeq, 2 and 4.6 s after the claim. They read as the heir's repeats of saved digits, and each digit arrived once.
 - On crowded cores, two recordings had packets twice or out of order. `sound-soak 1 130 3 full-two slow` fails, since a refused recording's retry falls into a second time of full disks.
 
+## Scripts after the work on a site's loss
+
+The 111 scripts of `bills-*`, `drain-*`, `fence-*`, `sites-*` and `takeover-*` ran on 92a59ecb, three at a time on each four cores. Of these 104 said ok, and three showed their open bugs.
+The other four were run again with four cores to themselves. None of their failures was traced, and 6d446954 was not run on shared cores.
+
+| Script | On shared cores | Alone | 6d446954, alone |
+|---|---|---|---|
+| `sites-link-cut-silences-calls` | Four calls were silent for up to 7.7 s. It has [failed on few cores before](scripts-at-level-4.md). | 1.8 and 1.9 s | 1.9 s |
+| `takeover-cut-from-phones-reinvites-twice` | One phone of 16 got two re-INVITEs. | ok twice | ok |
+| `bills-call-from-before-upgrade-loses-its-bill` | A node had not returned after 60 s. | ok | |
+| `fence-stop-beside-aside` | Its meter was late. | ok | |
+
 ## Calls and sound
 
 - A message that still lacks sound has no field that says so. `TestAMessageThatBeginsInAStallOwnsToWhatItHasNoRoomFor` has a data race of its own.

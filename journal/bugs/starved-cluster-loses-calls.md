@@ -74,3 +74,4 @@ In every loss that was read, an end's own timer ran out. Saves took up to 11 s, 
 
 With two faults, up to three calls were also still up when a run with the fixes ended, and one had no record yet. In those that were read, a phone on TLS had hung up and its BYE had not reached the call.
 With no fault, some browsers never finished their handshakes, and stayed silent for the whole call. That was not traced.
+One starved heir is enough. In [the last run of `sites-fixed`](../where-the-time-goes.md#the-last-table) a server whose host took half of its cores fell minutes behind, kept its lease and was not replaced. No test shows that case by itself.

@@ -106,6 +106,18 @@ The 809 was a call's first audio, and was not traced. The worst in an establishe
 
 So a small cluster's memory is 1 to 4% larger in each pair. That was not traced.
 
+## The cost of a call
+
+On an idle machine, alternately, with every record checked. The two builds' ranges overlap in each row.
+
+    go run ./bench/calls -binary ./stayline -systems stayline -cores 6 -p99 500ms -for 4s -rates 50,1500
+
+| | c6a36477 | 1f60e9fe |
+|---|---|---|
+| Set-up at 50 a second: median; p99 | 6.6, 6.0, 7.4; 14, 17, 19 | 7.2, 6.3, 7.1; 12, 20, 20 |
+| Set-up at 1,500 a second: median; p99 | 59, 38, 45; 820, 65, 114 | 49, 48, 44; 122, 174, 130 |
+| CPU for a call at that rate | 3.30, 2.57, 2.88 | 2.97, 2.89, 2.91 |
+
 ## Fresh memory
 
 **This is not solved.** A page's first use cost 2 µs here, and 5 to 10 µs for each 4 KB of a huge page, which the host had taken back. So huge pages were not tried in a server.

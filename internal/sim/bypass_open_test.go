@@ -26,7 +26,8 @@ func TestAnEmergencyServiceThatHasOnlySaidTryingIsDialledOnce(t *testing.T) {
 		s.pause(time.Second / 2)
 		w.faults.strike(Fault{Kind: Crash}, w.nodes[(w.indexOf(s.bob)+after)%w.plan.Servers])
 		if s.pause(5 * time.Second); len(offered) > 1 {
-			s.broken("the service is dialled %d times", len(offered))
+			t.Errorf("BUG: the service is dialled %d times", len(offered))
+			s.broken("the story cannot go on with a second call")
 		}
 		s.carrier.Incoming = ring
 		ring(offered[0])
